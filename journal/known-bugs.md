@@ -54,7 +54,7 @@ Of the 78 that the project had recorded by then, a reviewer (a model) took these
 | K32 | One stolen owner key | Limit (one key owns a table) | [1](table-recovery-and-transfer.md) |
 | K33 | Operators read rows | Limit. The coordinators' copies of open segments are fixed in format 5 | [1](membership-changes.md), [2](bugs/coordinators-copy-open-segments.md) |
 | K34 | Deleted rows stay on disk | Limit | [1](mutations.md) |
-| K35 | Automatic views show a constant's use | Open; expected failure | [1](bugs/automatic-view-shows-constant.md) |
+| K35 | Automatic views show a constant's use | Fixed | [1](bugs/automatic-view-shows-constant.md) |
 | K36 | Public metadata; timing; no TLS | Limit of the fault model | [1](security-review.md) |
 | K37 | Discards beyond 16 are paid | Open, although the manual allows it; a remedy failed | [1](bugs/discarded-answers-are-paid.md) |
 | K38 | New keys renew `PUBLIC` limits | Open; no fix keeps the promises to buyers (reviewed) | [1](bugs/new-keys-renew-public-limits.md) |

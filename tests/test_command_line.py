@@ -140,12 +140,12 @@ def test_script_with_a_byte_order_mark_is_never_truncated(owner: User) -> None:
 
 def test_replication_limits_are_set_at_creation_and_shown(owner: User) -> None:
     owner.run_sql("CREATE TABLE limited (a INT) WITH (measures = 'a', max_read_replicas = 0)")
-    assert owner.query_rows("SHOW REPLICATION ON limited") == [[0, 32, 0]]
+    assert owner.query_rows("SHOW REPLICATION ON limited") == [[0, 32, 100]]
     owner.run_sql("ALTER TABLE limited SET (replicated_segments = 255)")
     owner.run_sql("CREATE TABLE IF NOT EXISTS limited (a INT) WITH (max_read_replicas = 7)")
     error = owner.run_sql("ALTER TABLE limited SET (replicated_segments = 256)", expected_code=2)
     assert "replicated_segments: expected an integer from 0 to 255" in error.stderr
-    assert owner.query_rows("SHOW REPLICATION ON limited") == [[0, 255, 0]]
+    assert owner.query_rows("SHOW REPLICATION ON limited") == [[0, 255, 100]]
     owner.run_sql("DROP TABLE limited")
 
 

@@ -2,7 +2,8 @@
 //!
 //! Keys count as independent. Correlated ones have fewer groups, so the estimate errs on the safe side.
 
-use std::collections::BTreeMap;
+/// Smaller probabilities than 2 to the minus this share the last bin.
+const BIN_COUNT: usize = 64;
 
 /// Each entry is a number of values, and the probability that a row has a given one of them.
 #[derive(Debug, Clone)]
@@ -11,15 +12,14 @@ pub(crate) struct Distribution(Vec<(f64, f64)>);
 impl Distribution {
     /// Combines the probabilities that have the same binary exponent.
     fn new(entries: impl Iterator<Item = (f64, f64)>) -> Self {
-        let mut bins = BTreeMap::<i32, (f64, f64)>::new();
-        for (value_count, probability) in entries {
-            let bin = bins.entry(libm::ilogb(probability)).or_default();
+        let mut bins = [(0.0, 0.0); BIN_COUNT];
+        entries.for_each(|(value_count, probability)| {
+            let exponent = libm::ilogb(probability).unsigned_abs() as usize;
+            let bin = &mut bins[exponent.min(BIN_COUNT - 1)];
             *bin = (bin.0 + value_count, bin.1 + value_count * probability);
-        }
-        Self(Vec::from_iter(
-            bins.into_values()
-                .map(|(count, mass)| (count, mass / count)),
-        ))
+        });
+        let bins = bins.into_iter().filter(|(count, _)| *count > 0.0);
+        Self(bins.map(|(count, mass)| (count, mass / count)).collect())
     }
 
     pub fn from_constant() -> Self {
@@ -46,6 +46,12 @@ impl Distribution {
     /// Returns the distribution of pairs of values.
     pub fn join_with(&self, other: &Self) -> Self {
         Self::new((self.0.iter()).flat_map(|x| other.0.iter().map(|y| (x.0 * y.0, x.1 * y.1))))
+    }
+
+    /// Returns the sum of all values' probabilities, each raised to `exponent`.
+    pub fn sum_powers(&self, exponent: f64) -> f64 {
+        let powers = self.0.iter();
+        (powers.map(|(count, probability)| count * libm::pow(*probability, exponent))).sum()
     }
 
     /// Returns the expected number of distinct values in `row_count` rows.

@@ -18,7 +18,8 @@ const MAX_QUERY_FEATURES: usize = 48;
 const MAX_VALUE_BITS: u32 = 126;
 /// No circuit reads a wider sum.
 const MAX_SUMMAND_BITS: u32 = 160;
-const GRID_TENTHS: [i128; 6] = [10, 15, 20, 30, 50, 70];
+/// These times a power of ten convert units, and so tell nothing about the buyer who uses them.
+const UNIT_FACTORS: [u128; 6] = [0, 1, 2, 6, 36, 864];
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Feature {
@@ -47,40 +48,43 @@ pub struct Bound {
     pub is_lower: bool,
 }
 
-impl Bound {
-    /// Returns the feature of a view that decides the bound for all rows.
-    pub(crate) fn to_threshold(self) -> Feature {
-        Feature::Threshold(Expr::Value(self.column), self.threshold)
-    }
-
-    /// Returns the nearest bound on a fixed grid that passes no further value. The grid has 0, and six
-    /// numbers of either sign for each power of ten, so many buyers share its thresholds.
-    pub(crate) fn round_to_grid(self) -> Self {
-        let powers = std::iter::successors(Some(1i128), |power| power.checked_mul(10));
-        let magnitudes =
-            powers.flat_map(|x| GRID_TENTHS.map(|tenths| x.saturating_mul(tenths) / 10));
-        let grid = magnitudes.flat_map(|x| [-x, x]).chain([0]);
-        let threshold = match self.is_lower {
-            true => grid.filter(|x| *x >= self.threshold).min(),
-            false => grid.filter(|x| *x <= self.threshold).max(),
-        };
-        Self {
-            threshold: threshold.unwrap_or(self.threshold),
-            ..self
-        }
-    }
-}
-
 impl Feature {
-    /// Returns the key of a view that this is a part of, without its constants.
-    pub(crate) fn to_key(&self) -> Option<Self> {
+    /// Returns the expression that a view groups by, in whole or in buckets, unless this is an aggregate.
+    pub(crate) fn to_key_input(&self) -> Option<Expr> {
         match self {
-            Self::Column(..) | Self::Validity(_) => Some(self.clone()),
-            Self::Threshold(input, _) => Some(Self::Threshold(input.clone(), 0)),
-            Self::Code(column, _) => Some(Self::Code(*column, 0)),
-            Self::Bound(bound) => bound.to_threshold().to_key(),
+            Self::Column(column, _)
+            | Self::Validity(column)
+            | Self::Code(column, _)
+            | Self::Bound(Bound { column, .. }) => Some(Expr::Value(*column)),
+            Self::Threshold(input, _) => Some(input.clone()),
             Self::Sum(_) | Self::Extreme(..) => None,
         }
+    }
+
+    /// Returns the feature without the constant that it compares with.
+    pub(crate) fn to_shape(&self) -> Self {
+        match self {
+            Self::Threshold(input, _) => Self::Threshold(input.clone(), 0),
+            Self::Bound(bound) => Self::Threshold(Expr::Value(bound.column), 0),
+            Self::Code(column, _) => Self::Code(*column, 0),
+            Self::Column(..) | Self::Validity(_) | Self::Sum(_) | Self::Extreme(..) => self.clone(),
+        }
+    }
+
+    /// Returns whether its expression has a constant that a buyer may have chosen.
+    pub(crate) fn has_arbitrary_constant(&self) -> bool {
+        fn has_constant(expression: &Expr) -> bool {
+            match expression {
+                Expr::RowKey(_) => false,
+                Expr::Constant(value) => {
+                    let strip_zero = |x: &u128| (*x > 0 && x.is_multiple_of(10)).then_some(x / 10);
+                    let mut factors = std::iter::successors(Some(value.unsigned_abs()), strip_zero);
+                    !factors.any(|factor| UNIT_FACTORS.contains(&factor))
+                }
+                _ => expression.list_operands().into_iter().any(has_constant),
+            }
+        }
+        matches!(self, Self::Threshold(x, _) | Self::Sum(x) if has_constant(x))
     }
 
     /// Returns whether a view of a table with this `schema` can store the untrusted feature.
@@ -341,12 +345,12 @@ pub fn list_query_features(
     Some([collector.features, window_keys])
 }
 
-/// Replaces with a [`Feature::Bound`] each threshold of `features` whose column one of `indexes` begins with,
-/// and only one conjunct of the filter compares.
+/// Replaces with a [`Feature::Bound`] each threshold of `features` whose column is one of `indexed_columns`,
+/// and which only one conjunct of the filter compares.
 pub(crate) fn convert_to_bounds(
     features: &mut [Feature],
     circuit: &QueryCircuit,
-    indexes: &[Vec<ColumnIndex>],
+    indexed_columns: &[ColumnIndex],
 ) {
     for conjunct in circuit.plan.filter.clone().into_conjuncts() {
         let Expr::Step(input, function) = &conjunct else {
@@ -362,7 +366,7 @@ pub(crate) fn convert_to_bounds(
             if let Feature::Threshold(Expr::Value(column), threshold) = *feature
                 && **input == Expr::Value(column)
                 && comparison_count == 1
-                && indexes.iter().any(|keys| keys.first() == Some(&column))
+                && indexed_columns.contains(&column)
             {
                 *feature = Feature::Bound(Bound {
                     column,

@@ -1,4 +1,4 @@
-//! What a coordinator remembers of a query.
+//! What the choice of views needs to know of one query.
 
 use std::collections::BTreeMap;
 
@@ -7,27 +7,30 @@ use tallyhouse_circuit::{
     QueryCircuit,
     split::{Branch, PartId, Split, Thresholds},
 };
-use tallyhouse_plan::{Expr, QueryPlan};
-use tallyhouse_primitives::{Identity, codec::Extension};
+use tallyhouse_plan::{Expr, QueryPlan, ViewDefinition};
+use tallyhouse_primitives::{I256, Identity, codec::Extension};
 use tallyhouse_schema::ColumnIndex;
+use tallyhouse_verifier::CompiledQuery;
+use tallyhouse_views::ViewLayout;
 
 use crate::{
-    Feature, RowSample, build_view_plan, features::convert_to_bounds, list_query_features,
+    Feature, RowSample, SegmentDays, build_view_plan, features::convert_to_bounds,
+    list_query_features,
 };
 
 /// The unit of a share of the table's rows.
-pub(crate) const MILLION: f64 = 1e6;
-/// Bounds the size of a report, and the work of a selection.
+const MILLION: f64 = 1e6;
+/// These bound the size of a report, and the work of a selection.
 const MAX_BRANCH_COUNT: usize = 4;
+const MAX_RESTRICTION_COUNT: usize = 8;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObservedQuery {
     pub buyer: Identity,
-    /// Set if the query can be split by its `FILTER`s.
     #[serde(with = "Extension::<6>")]
-    pub split: Option<ObservedSplit>,
+    pub details: QueryDetails,
     pub features: Vec<Feature>,
-    /// A view without these keys serves only the generations that lie wholly in the query's window.
+    /// A view without these keys serves only the partitions that lie wholly in the query's window.
     pub window_keys: Vec<Feature>,
     /// The millionths of the table's rows that lie in the window.
     pub window_ppm: u32,
@@ -37,10 +40,14 @@ pub struct ObservedQuery {
     pub scan_ppm: u32,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ObservedSplit {
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueryDetails {
     /// Whether no view can answer the whole query, which then has no features.
-    pub is_required: bool,
+    pub needs_split: bool,
+    pub restrictions: Vec<Restriction>,
+    /// The groups for which a part with a narrower filter has room. It is 0 without suppression.
+    pub fixed_group_count: u32,
+    /// Empty unless the query can be split by its `FILTER`s. The unfiltered branch is first.
     pub branches: Vec<ObservedBranch>,
 }
 
@@ -49,13 +56,24 @@ pub struct ObservedSplit {
 pub struct ObservedBranch {
     /// As [`ObservedQuery::features`] and [`ObservedQuery::window_keys`], if a view can answer it.
     pub features: Option<[Vec<Feature>; 2]>,
-    pub scan_ppm: u32,
+    pub restrictions: Vec<Restriction>,
+    pub has_declared_view: bool,
+}
+
+/// The condition of a filter on one column, by which sorted rows are pruned.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restriction {
+    pub column: ColumnIndex,
+    /// The millionths of the rows that pass.
+    pub passing_ppm: u32,
+    /// The number of ranges of the column's values that pass.
+    pub range_count: u16,
 }
 
 /// The verdicts of a verifier on the whole query, or on one of its parts.
 pub trait ViewSupport {
     /// Returns whether a materialized view that the owner has declared answers it.
-    fn has_declared_view(&self, part: &PartId) -> bool;
+    fn has_declared_view(&self, part: Option<&PartId>) -> bool;
     /// Returns whether the automatic view with the plan `view` would answer it.
     fn accepts_view(&self, part: Option<&PartId>, view: QueryPlan) -> bool;
 }
@@ -71,25 +89,86 @@ pub struct Window {
     pub decided_share: f64,
 }
 
-impl ObservedQuery {
-    /// Returns `None` if no automatic view can answer the query or one of its branches. `indexes` has the
-    /// columns by which each index of the table is sorted.
-    pub fn new(
+/// Describes the queries of one table.
+pub struct Observer<'a> {
+    pub sample: &'a RowSample,
+    /// Those of the indexes and of the declared materialized views.
+    pub layouts: Vec<&'a ViewLayout>,
+}
+
+/// The verifier's own check decides which views answer a query or one of its parts.
+struct LayoutSupport<'a> {
+    query: &'a CompiledQuery,
+    layouts: &'a [&'a ViewLayout],
+}
+
+pub(crate) fn convert_to_share(ppm: u32) -> f64 {
+    (f64::from(ppm.max(1)) / MILLION).min(1.0)
+}
+
+/// Returns the number of combinations of the group keys' values, if `circuit` has suppression.
+fn count_fixed_groups(circuit: &QueryCircuit) -> u32 {
+    let count_values = |key| {
+        let bounds = circuit.bounds.bound_expression(key).ok()?;
+        let count = bounds.max.checked_sub(bounds.min)?.checked_add(I256::ONE)?;
+        u32::try_from(count).ok()?.checked_next_power_of_two()
+    };
+    let counts = circuit.plan.group_keys.iter().map(count_values);
+    let initial_count = u32::from(circuit.plan.suppression.is_some());
+    counts.fold(initial_count, |product, count| {
+        product.saturating_mul(count.unwrap_or(u32::MAX))
+    })
+}
+
+impl Observer<'_> {
+    /// `segments` are evenly spaced. Returns `None` if a declared materialized view answers `query`.
+    pub fn observe_query(
+        &self,
+        buyer: Identity,
+        query: &CompiledQuery,
+        segments: &[SegmentDays],
+    ) -> Option<ObservedQuery> {
+        let describe_segment = |(days, column_days): &SegmentDays| {
+            let (filter, days) = (query.filter(), query.list_column_days(*days, column_days));
+            let list_decided = || filter.describe_unit(&days).outcomes.into_keys();
+            (filter.selects_unit(&days))
+                .then(|| list_decided().filter(|x| days.contains_key(x)).collect())
+        };
+        // Adjacent segments often have the same days.
+        let outcomes = (segments.chunk_by(SegmentDays::eq))
+            .flat_map(|equal| std::iter::repeat_n(describe_segment(&equal[0]), equal.len()));
+        let (window, layouts) = (
+            Window::from_segments(&Vec::from_iter(outcomes)),
+            &self.layouts,
+        );
+        let support = LayoutSupport { query, layouts };
+        self.observe_circuit(buyer, query.circuit(), &window, &support)
+    }
+
+    /// As [`Self::observe_query`], without a table's state.
+    pub fn observe_circuit(
+        &self,
         buyer: Identity,
         circuit: &QueryCircuit,
         window: &Window,
-        (indexes, support): (&[Vec<ColumnIndex>], &impl ViewSupport),
-        sample: &RowSample,
-    ) -> Option<Self> {
+        support: &impl ViewSupport,
+    ) -> Option<ObservedQuery> {
+        if window.share == 0.0 || support.has_declared_view(None) {
+            return None;
+        }
+        let indexes = (self.layouts.iter()).filter(|layout| layout.get_rollup().is_none());
+        let indexed_columns =
+            Vec::from_iter(indexes.filter_map(|x| Some(x.get_keys().first()?.column)));
         let observe_branch = |part: Option<&PartId>, own: &QueryCircuit, window: &Window| {
             let mut features = list_query_features(own, &window.columns)
                 .filter(|x| support.accepts_view(part, build_view_plan(x.iter().flatten())));
             if let Some([features, _]) = features.as_mut().filter(|_| circuit.allows_split()) {
-                convert_to_bounds(features, own, indexes);
+                convert_to_bounds(features, own, &indexed_columns);
             }
             ObservedBranch {
                 features,
-                scan_ppm: (window.estimate_scan_share(own, indexes, sample) * MILLION) as u32,
+                restrictions: self.list_restrictions(own, window),
+                has_declared_view: part.is_some() && support.has_declared_view(part),
             }
         };
         let observe_part = |id: &PartId| {
@@ -99,52 +178,102 @@ impl ObservedQuery {
                 let columns = circuit.sums[filter].list_columns();
                 window.columns.retain(|column| !columns.contains(column));
             }
-            Some(match support.has_declared_view(id) {
-                true => ObservedBranch {
-                    features: None,
-                    scan_ppm: 0,
-                },
-                false => observe_branch(Some(id), &part, &window),
-            })
+            Some(observe_branch(Some(id), &part, &window))
         };
         let filters = circuit.list_separable_filters().into_iter();
         let split = Split {
             filters: filters.map(|filter| (filter, Thresholds::new())).collect(),
             ..Split::default()
         };
-        let parts = split
-            .list_parts()
-            .ok()
-            .filter(|x| x.len() <= MAX_BRANCH_COUNT);
+        let parts = (split.list_parts().ok()).filter(|x| x.len() <= MAX_BRANCH_COUNT);
         let branches = parts.and_then(|x| x.iter().map(observe_part).collect::<Option<Vec<_>>>());
-        let branches = branches.filter(|x| x.iter().any(|branch| branch.features.is_some()));
         let whole = observe_branch(None, circuit, window);
-        let is_required = whole.features.is_none();
+        let indexed = (whole.restrictions.iter()).filter(|x| indexed_columns.contains(&x.column));
+        let selectivity = indexed.fold(1.0, |least, x| convert_to_share(x.passing_ppm).min(least));
+        let details = QueryDetails {
+            needs_split: whole.features.is_none(),
+            restrictions: whole.restrictions,
+            fixed_group_count: count_fixed_groups(circuit),
+            branches: branches.unwrap_or_default(),
+        };
         let [features, window_keys] = whole.features.unwrap_or_default();
-        (!is_required || branches.is_some()).then(|| Self {
+        Some(ObservedQuery {
             buyer,
-            split: branches.map(|branches| ObservedSplit {
-                is_required,
-                branches,
-            }),
+            details,
             features,
             window_keys,
             window_ppm: (window.share * MILLION) as u32,
             decided_ppm: (window.decided_share * MILLION) as u32,
-            scan_ppm: whole.scan_ppm,
+            scan_ppm: (window.share * selectivity * MILLION) as u32,
         })
     }
 
-    /// Returns the whole query, and then its branches unless they are too many.
+    fn list_restrictions(&self, circuit: &QueryCircuit, window: &Window) -> Vec<Restriction> {
+        let mut restrictions = Vec::<Restriction>::new();
+        for conjunct in circuit.plan.filter.clone().into_conjuncts() {
+            if let [column] = *Vec::from_iter(conjunct.list_columns())
+                && !window.columns.contains(&column)
+                && !matches!(conjunct, Expr::IsValid(_))
+                && restrictions.iter().all(|x| x.column != column)
+            {
+                let (share, range_count) = self.sample.estimate_selectivity(column, &conjunct);
+                restrictions.push(Restriction {
+                    column,
+                    passing_ppm: (share * MILLION) as u32,
+                    range_count: range_count.try_into().unwrap_or(u16::MAX),
+                });
+            }
+        }
+        restrictions.sort_by_key(|restriction| restriction.passing_ppm);
+        restrictions.truncate(MAX_RESTRICTION_COUNT);
+        restrictions
+    }
+}
+
+impl LayoutSupport<'_> {
+    fn derive_query(&self, part: Option<&PartId>) -> Option<CompiledQuery> {
+        match part {
+            Some(id) => self.query.derive_part(id.clone().into()).ok(),
+            None => Some(self.query.clone()),
+        }
+    }
+}
+
+impl ViewSupport for LayoutSupport<'_> {
+    fn has_declared_view(&self, part: Option<&PartId>) -> bool {
+        let mut rollups = self.layouts.iter().filter(|x| x.get_rollup().is_some());
+        self.derive_query(part).is_some_and(|query| {
+            let checker = query.build_layout_checker();
+            rollups.any(|layout| checker.check_layout(layout) == Some(Vec::new()))
+        })
+    }
+
+    fn accepts_view(&self, part: Option<&PartId>, view: QueryPlan) -> bool {
+        let (circuit, definition) = (
+            self.query.circuit(),
+            ViewDefinition::for_automatic_view(view),
+        );
+        let layout = ViewLayout::new(circuit.geometry, &circuit.schema, &definition).ok();
+        (self.derive_query(part).zip(layout))
+            .is_some_and(|(query, layout)| query.check_layout(&layout).is_some())
+    }
+}
+
+impl ObservedQuery {
+    /// Returns the whole query, and then its branches. It drops what exceeds the limits of a report.
     pub(crate) fn list_branches(&self) -> Vec<ObservedBranch> {
-        let is_required = self.split.as_ref().is_some_and(|x| x.is_required);
+        let details = &self.details;
         let whole = ObservedBranch {
-            features: (!is_required).then(|| [self.features.clone(), self.window_keys.clone()]),
-            scan_ppm: self.scan_ppm,
+            features: (!details.needs_split)
+                .then(|| [self.features.clone(), self.window_keys.clone()]),
+            restrictions: details.restrictions.clone(),
+            has_declared_view: false,
         };
-        let split = (self.split.iter()).filter(|x| x.branches.len() <= MAX_BRANCH_COUNT);
-        let branches = split.flat_map(|x| x.branches.iter().cloned());
-        std::iter::once(whole).chain(branches).collect()
+        let branches =
+            (details.branches.iter()).filter(|_| details.branches.len() <= MAX_BRANCH_COUNT);
+        let mut branches = Vec::from_iter(std::iter::once(whole).chain(branches.cloned()));
+        (branches.iter_mut()).for_each(|x| x.restrictions.truncate(MAX_RESTRICTION_COUNT));
+        branches
     }
 }
 
@@ -168,31 +297,5 @@ impl Window {
             columns: counts.into_keys().collect(),
             share: selected_count as f64 / segments.len().max(1) as f64,
         }
-    }
-
-    /// Returns the share of the table's rows that a query reads through the best of `indexes`.
-    pub fn estimate_scan_share(
-        &self,
-        circuit: &QueryCircuit,
-        indexes: &[Vec<ColumnIndex>],
-        sample: &RowSample,
-    ) -> f64 {
-        let mut selectivities = BTreeMap::<ColumnIndex, f64>::new();
-        for conjunct in circuit.plan.filter.clone().into_conjuncts() {
-            if let [column] = *Vec::from_iter(conjunct.list_columns())
-                && !self.columns.contains(&column)
-                && !matches!(conjunct, Expr::IsValid(_))
-                && indexes.iter().any(|keys| keys.contains(&column))
-            {
-                (selectivities.entry(column))
-                    .or_insert_with(|| sample.estimate_selectivity(&conjunct));
-            }
-        }
-        let estimate_index = |keys: &Vec<ColumnIndex>| {
-            keys.iter()
-                .map_while(|x| selectivities.get(x))
-                .product::<f64>()
-        };
-        self.share * indexes.iter().map(estimate_index).fold(1.0, f64::min)
     }
 }

@@ -1,6 +1,7 @@
 //! `tallyhouse bench`: its flags, and the order of its steps.
 
 mod steps;
+mod views;
 
 use std::{
     fs,
@@ -34,7 +35,7 @@ enum Step {
     Setup,
     /// Save the history rows that are not saved yet
     Load,
-    /// Wait until all views are complete
+    /// Choose automatic views from a log of queries, and wait until all views are complete
     Views,
     /// Record this machine and its nodes of --deployment in DIR/samples, until SIGINT or SIGTERM
     Sample,

@@ -17,7 +17,10 @@ pub use load::load_table;
 pub use payments::PaymentAudit;
 pub use replay::{StreamSource, prepare_stream, read_queries};
 pub use run::{Driver, execute_query};
-pub use schedule::{LoadOptions, ScheduledQuery, find_peak_ms, schedule_queries, schedule_writes};
+pub use schedule::{
+    LoadOptions, ScheduledQuery, find_peak_ms, list_warm_up_queries, schedule_queries,
+    schedule_writes,
+};
 pub use setup::{
     Grants, MIN_GROUP_SIZE, SetupOptions, find_table, format_grant_terms, rank_clusters,
     set_up_tables,

@@ -71,6 +71,9 @@ pub struct NodeUsage {
     pub memory_budget_bytes: u64,
     /// The largest `query_time_factor` of any node.
     pub time_factor: f64,
+    /// The bytes of rows, and of all views and indexes, summed over the nodes and the samples.
+    #[serde(default)]
+    pub stored_bytes: [f64; 2],
     /// The increase of each Prometheus counter, summed over the nodes. A name has its labels, and
     /// lacks `_total`.
     pub counters: BTreeMap<String, f64>,
@@ -116,6 +119,11 @@ impl CpuTimes {
 }
 
 impl NodeUsage {
+    /// Returns the size of all views and indexes, in percent of the rows' size.
+    pub fn compute_stored_percent(&self) -> f64 {
+        100.0 * self.stored_bytes[1] / self.stored_bytes[0]
+    }
+
     /// Adds the fraction `share` of `other`, which is of another machine or time.
     fn add_share(&mut self, other: &Self, share: f64) {
         self.cpu_seconds += share * other.cpu_seconds;
@@ -126,6 +134,7 @@ impl NodeUsage {
             bytes => bytes.min(other.memory_budget_bytes),
         };
         self.time_factor = self.time_factor.max(other.time_factor);
+        self.stored_bytes = [0, 1].map(|x| self.stored_bytes[x] + share * other.stored_bytes[x]);
         for (name, value) in &other.counters {
             *self.counters.entry(name.clone()).or_default() += share * value;
         }

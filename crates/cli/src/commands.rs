@@ -26,6 +26,7 @@ mod status;
 mod table_proposal;
 mod terminal_mode;
 mod verify;
+mod warm_up;
 mod whoami;
 
 #[derive(clap::Subcommand)]
@@ -42,6 +43,8 @@ pub enum Command {
     Verify(verify::Arguments),
     /// Serve the PostgreSQL protocol on this machine, and verify every answer
     Proxy(proxy::Arguments),
+    /// Choose a table's automatic views from a log of queries
+    WarmUp(warm_up::Arguments),
     /// Show, transfer and claim credits
     #[command(subcommand)]
     Credits(credits::Arguments),
@@ -97,6 +100,7 @@ impl Command {
             Self::Load(arguments) => block_on(arguments.run()),
             Self::Consume(arguments) => block_on(arguments.run()),
             Self::Verify(arguments) => block_on(arguments.run()),
+            Self::WarmUp(arguments) => block_on(arguments.run()),
             Self::Whoami(arguments) => arguments.run(),
             Self::Completions(arguments) => arguments.run(),
             Self::Localnet(arguments) => block_on(arguments.run()),

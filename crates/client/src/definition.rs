@@ -36,6 +36,8 @@ use crate::{
 };
 
 const WRONG_OBJECT_TYPE_SQLSTATE: &str = "42809";
+/// That of a new table. In the ledger an absent value means 0, as it did for the tables of earlier formats.
+const DEFAULT_AUTOMATIC_VIEWS_PERCENT: u16 = 100;
 
 fn report_wrong_kind(name: &TableName, kind_name: &str) -> ClientError {
     let message = format!(
@@ -269,7 +271,7 @@ impl Client {
         let replication = Replication {
             automatic_views_percent: options
                 .automatic_views_percent
-                .unwrap_or(defaults.automatic_views_percent),
+                .unwrap_or(DEFAULT_AUTOMATIC_VIEWS_PERCENT),
             max_read_replicas: (options.max_read_replicas).unwrap_or(defaults.max_read_replicas),
             replicated_segments: (options.replicated_segments)
                 .unwrap_or(defaults.replicated_segments),

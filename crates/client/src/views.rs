@@ -3,6 +3,7 @@
 mod audit;
 mod explain;
 mod usage;
+mod warm_up;
 
 use std::sync::Arc;
 
@@ -20,6 +21,7 @@ use tallyhouse_schema::{MICROSECONDS_PER_DAY, TableSchema};
 use tallyhouse_views::{SortKey, ViewLayout, is_attestable};
 use tokio::time::Instant;
 
+pub use self::warm_up::{WarmUpOptions, WarmUpReport, is_warm_up_index};
 use crate::{
     Client,
     definition::get_kind_name,
@@ -30,6 +32,7 @@ use crate::{
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ViewProgress {
     pub name: String,
+    pub is_automatic: bool,
     /// The table's full blocks and segments. For an automatic view, only the segments in partitions.
     pub unit_count: usize,
     pub attested_unit_count: usize,
@@ -212,6 +215,7 @@ impl Client {
         let to_progress = |merged @ (view, generations): &MergedView| ViewProgress {
             generations: generations.clone(),
             name: view.name.clone(),
+            is_automatic: view.definition.kind == ViewKind::Automatic,
             unit_count: count_units(view, &units),
             attested_unit_count: list_page_counts(geometry, merged, &units).len(),
         };

@@ -31,7 +31,9 @@ pub use transaction::{
     StatementOrder, Transaction, TransactionId,
 };
 pub use version::VersionReport;
-pub use view_selection::{MAX_AUTOMATIC_PLAN_BYTES, MAX_AUTOMATIC_VIEWS, ViewSelection};
+pub use view_selection::{
+    MAX_AUTOMATIC_PLAN_BYTES, MAX_AUTOMATIC_VIEWS, MAX_FORMAT_4_AUTOMATIC_VIEWS, ViewSelection,
+};
 pub use voucher::{EscrowId, Voucher};
 pub use work::{MAX_BLOCK_WORK, MAX_TRANSACTION_VALUES};
 

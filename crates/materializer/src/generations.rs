@@ -93,7 +93,7 @@ pub(crate) struct Generations {
     derivation_threads: Arc<ThreadPool>,
     /// Other nodes wait for these short tasks, so they do not queue behind a derivation.
     transfer_threads: Arc<ThreadPool>,
-    backlog: Gauge,
+    pub backlog: Gauge,
     derived_shards: Counter,
     downloaded_bytes: Counter,
 }

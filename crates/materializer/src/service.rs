@@ -90,6 +90,7 @@ pub fn start_service(context: ServiceContext, units: Arc<Store>) -> io::Result<A
     (service.context.router).register_method(&service, Materializer::sign_views);
     (service.context.router).register_method(&service, Materializer::serve_commitments);
     (service.context.router).register_method(&service, Materializer::list_scan_usage);
+    (service.context.router).register_method(&service, Materializer::get_view_health);
     let thread_count = rayon::current_num_threads();
     for (is_urgent, thread_count, priority) in [
         (false, thread_count, ThreadPriority::Background),

@@ -1,4 +1,4 @@
-//! The rows that this node's proofs have read, from which an owner chooses its views.
+//! The rows that this node's proofs have read, from which an owner chooses its views, and the state of those.
 
 use std::sync::Arc;
 
@@ -9,7 +9,10 @@ use tallyhouse_plan::Expr;
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
     RpcError,
-    messages::usage::{ListScanUsage, ScanShape, ScanUsage},
+    messages::{
+        health::{GetViewHealth, ViewHealth},
+        usage::{ListScanUsage, ScanShape, ScanUsage},
+    },
 };
 use tallyhouse_runtime::build_lru_cache;
 use tallyhouse_verifier::CompiledQuery;
@@ -48,6 +51,18 @@ impl Materializer {
             proof_count: 1,
             row_count,
         });
+    }
+
+    pub(crate) async fn get_view_health(
+        self: Arc<Self>,
+        _peer: Option<NodeId>,
+        _call: GetViewHealth,
+    ) -> Result<ViewHealth, RpcError> {
+        let backlog_count = self.get_queue(false).backlog.get() + self.generations.backlog.get();
+        Ok(ViewHealth {
+            stored_bytes: self.files.stored_bytes.get() as u64,
+            backlog_count: backlog_count as u64,
+        })
     }
 
     pub(crate) async fn list_scan_usage(

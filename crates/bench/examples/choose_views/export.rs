@@ -13,7 +13,8 @@ use tallyhouse_bench::{
 
 const TODAY: u64 = 20_000;
 const ROW_COUNT: u64 = 1 << 19;
-const QUERY_COUNT: usize = 20_000;
+const TRAINING_QUERY_COUNT: usize = 100_000;
+const TEST_QUERY_COUNT: usize = 20_000;
 
 fn format_csv(columns: &[ColumnSpec], batches: &[Rows]) -> String {
     let mut lines = vec![Vec::from_iter(columns.iter().map(|x| x.name)).join(",")];
@@ -36,6 +37,7 @@ pub fn export_workload(
     workload: WorkloadName,
     history_days: u16,
     threshold_spread_percent: u8,
+    is_exact: bool,
     directory: &Path,
 ) -> anyhow::Result<()> {
     let generator = Generator::new(Dataset {
@@ -48,10 +50,10 @@ pub fn export_workload(
     let (table, lookup) = (generator.table(), &generator.table().lookup);
     let batches = 0..generator.dataset().count_bulk_batches();
     let batches = Vec::from_iter(batches.map(|index| generator.generate_bulk_batch(index)));
-    let format_queries = |seed| {
+    let format_queries = |seed, count| {
         let [mut rng, mut spread_rng] = ["queries", "thresholds"].map(|x| derive_rng(x, &[seed]));
         let max_spread = f64::from(threshold_spread_percent) / 100.0;
-        String::from_iter((0..QUERY_COUNT).map(|_| {
+        String::from_iter((0..count).map(|_| {
             let mut chosen = choose_query(generator.workload(), TODAY as i64, &mut rng);
             let Query {
                 predicates,
@@ -76,15 +78,26 @@ pub fn export_workload(
         "CREATE TABLE {0} {1}; GRANT AGGREGATE ON {0} TO PUBLIC {2}; CREATE TABLE {3} {4}; GRANT SELECT ON {3} TO PUBLIC; {5}",
         table.name,
         table.definition,
-        format_grant_terms(table, 0, Grants::Exact),
+        format_grant_terms(
+            table,
+            0,
+            if is_exact {
+                Grants::Exact
+            } else {
+                Grants::Noise
+            }
+        ),
         lookup.name,
         lookup.definition,
         table.views,
     );
     for (name, text) in [
         ("schema.sql".into(), schema),
-        ("training.tsv".into(), format_queries(1)),
-        ("test.tsv".into(), format_queries(2)),
+        (
+            "training.tsv".into(),
+            format_queries(1, TRAINING_QUERY_COUNT),
+        ),
+        ("test.tsv".into(), format_queries(2, TEST_QUERY_COUNT)),
         (
             format!("{}.csv", table.name),
             format_csv(&table.columns, &batches),

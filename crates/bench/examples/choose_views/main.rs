@@ -8,20 +8,19 @@ mod database;
 mod export;
 mod observer;
 
-use std::{fs, path::PathBuf, time::Instant};
+use std::{collections::BTreeMap, fs, path::PathBuf, time::Instant};
 
 use anyhow::Context;
 use clap::Parser;
-use observer::{Observation, Observer};
+use observer::Observer;
 use tallyhouse_advisor::{
-    Feature, ObservedQuery, TableProfile, Traffic, TrafficReport, estimate_scanned_rows,
+    ExistingIndex, ObservedQuery, TableProfile, Traffic, TrafficReport, estimate_scanned_rows,
     select_views,
 };
 use tallyhouse_bench::workload::WorkloadName;
-use tallyhouse_plan::{Expr, QueryPlan};
 use tallyhouse_primitives::{Geometry, Level, codec};
-use tallyhouse_schema::Layout;
 
+const MAX_NEW_INDEX_COUNT: usize = 10;
 const MAX_FAULTY_COUNT: usize = 6;
 const COORDINATOR_COUNT: usize = 6 * (MAX_FAULTY_COUNT + 1);
 
@@ -35,6 +34,9 @@ enum Command {
         /// Moves each threshold of an ad hoc query by up to this share of its value.
         #[arg(long, default_value_t = 0)]
         threshold_spread_percent: u8,
+        /// Exact grants, in place of ones with noise.
+        #[arg(long)]
+        exact: bool,
     },
     Evaluate(Options),
 }
@@ -55,16 +57,19 @@ struct Options {
     /// The rows of the table that the sample stands for.
     #[arg(long, value_delimiter = ',', default_value = "2000000000")]
     rows: Vec<u64>,
-    #[arg(long, default_value_t = 32)]
-    run_length: u64,
+    #[arg(long, default_value_t = 32.0)]
+    run_length: f64,
     /// The table's `automatic_views_percent`.
-    #[arg(long, value_delimiter = ',', default_value = "50")]
-    percent: Vec<u64>,
-    #[arg(long, value_delimiter = ',', default_value = "48")]
+    #[arg(long, value_delimiter = ',', default_value = "100")]
+    percent: Vec<u16>,
+    #[arg(long, value_delimiter = ',', default_value = "1024")]
     max_views: Vec<usize>,
-    /// The limit on the groups of one run, in segments.
-    #[arg(long, value_delimiter = ',', default_value = "1")]
-    max_run_groups: Vec<usize>,
+    /// Choose as coordinators do from their reports, and not as an owner does from a log.
+    #[arg(long)]
+    from_reports: bool,
+    /// Add and drop no index.
+    #[arg(long)]
+    keep_indexes: bool,
     /// Saves the plans of the last choice in this file, for `time_views`.
     #[arg(long)]
     output: Option<PathBuf>,
@@ -82,169 +87,113 @@ fn main() -> anyhow::Result<()> {
             history_days,
             directory,
             threshold_spread_percent,
+            exact,
         } => {
             return export::export_workload(
                 workload,
                 history_days,
                 threshold_spread_percent,
+                exact,
                 &directory,
             );
         }
         Command::Evaluate(options) => options,
     };
     let observer = Observer::load(&fs::read_to_string(&options.schema)?, &options.table)?;
-    let (training, test) = rayon::join(
-        || observer.observe_file(&options.training),
-        || observer.observe_file(&options.test),
+    let start = Instant::now();
+    let ((training, _), (test, labels)) = (
+        observer.observe_file(&options.training)?,
+        observer.observe_file(&options.test)?,
     );
-    let (training, test, schema) = (training?, test?, &observer.info.schema);
-    let segment_rows = Geometry::DEFAULT.row_capacity(Level::Segment);
-    for &row_count in &options.rows {
-        for percent in &options.percent {
-            let limits = options.max_views.iter().flat_map(|x| {
-                options
-                    .max_run_groups
-                    .iter()
-                    .map(move |y| (*x, y * segment_rows))
+    println!(
+        "observed {} and {} plans in {:.1?}",
+        training.len(),
+        test.len(),
+        start.elapsed()
+    );
+    let may_change_indexes = !options.keep_indexes && !options.from_reports;
+    let reports = build_reports(&training);
+    let traffic = match options.from_reports {
+        true => Traffic::from_reports(&Vec::from_iter(&reports), MAX_FAULTY_COUNT, |_| true),
+        false => Traffic::from_log(&training),
+    };
+    let limits =
+        (options.percent.iter()).flat_map(|x| options.max_views.iter().map(move |y| (*x, *y)));
+    for (row_count, (budget_percent, max_view_count)) in options
+        .rows
+        .iter()
+        .flat_map(|x| limits.clone().map(move |y| (x, y)))
+    {
+        let indexes = observer
+            .indexes
+            .iter()
+            .map(|(layout, is_default)| ExistingIndex {
+                key_columns: layout.get_keys().iter().map(|key| key.column).collect(),
+                is_optional: *is_default && may_change_indexes,
             });
-            for (max_view_count, max_run_groups) in limits {
-                println!(
-                    "{row_count} rows, {percent}%, at most {max_view_count} views of {max_run_groups} groups a run; million rows a query:"
-                );
-                let table = TableProfile {
-                    geometry: Geometry::DEFAULT,
-                    schema,
-                    sample: &observer.build_sample(row_count),
-                    row_count,
-                    run_count: row_count.div_ceil(options.run_length * segment_rows as u64) as u32,
-                    day_count: observer.info.days.last.abs_diff(observer.info.days.first) + 1,
-                    signer_count: MAX_FAULTY_COUNT + 2,
-                    max_run_groups,
-                    max_view_count,
-                    budget_values: row_count * Layout::new(schema).vector_count() as u64 * percent
-                        / 100,
-                };
-                let plans = compare_capabilities(&table, &training, &test);
-                if let Some(path) = &options.output {
-                    fs::write(path, codec::encode(&plans))?;
-                }
-            }
+        let mut table = TableProfile {
+            geometry: Geometry::DEFAULT,
+            schema: &observer.info.schema,
+            sample: &observer.sample,
+            segment_count: (row_count >> Geometry::DEFAULT.row_bits(Level::Segment)) as u32,
+            run_length: options.run_length,
+            day_count: observer.info.days.last.abs_diff(observer.info.days.first) + 1,
+            signer_count: MAX_FAULTY_COUNT + 2,
+            max_view_count,
+            max_new_index_count: MAX_NEW_INDEX_COUNT * usize::from(may_change_indexes),
+            budget_percent,
+            declared_values_per_row: 0.0,
+            indexes: indexes.collect(),
+            views: Vec::new(),
+        };
+        println!(
+            "{row_count} rows, {budget_percent}%; million rows a query, as mean / p90 / p99 / p99.9:"
+        );
+        print_costs(&table, &test, &labels);
+        let start = Instant::now();
+        let change = select_views(&table, &traffic);
+        println!(
+            " {} views and {} indexes in place of {} indexes, in {:.1?}; {:.0}% stored",
+            change.added.len(),
+            change.added_indexes.len(),
+            change.removed_indexes.len(),
+            start.elapsed(),
+            change.stored_percent,
+        );
+        table.apply_change(&change);
+        print_costs(&table, &test, &labels);
+        if let Some(path) = &options.output {
+            fs::write(path, codec::encode(&change.added))?;
         }
     }
     Ok(())
 }
 
-/// Each includes the earlier ones.
-#[derive(Debug, Clone, Copy, PartialEq, PartialOrd)]
-enum Capability {
-    Indexes,
-    KeysAndSums,
-    Thresholds,
-    Extremes,
-    FrequentCodes,
-    BothExtremes,
-    FilterParts,
-    Boundaries,
+fn build_reports(queries: &[ObservedQuery]) -> Vec<TrafficReport> {
+    Vec::from_iter((0..COORDINATOR_COUNT).map(|index| {
+        let own = queries.iter().skip(index).step_by(COORDINATOR_COUNT);
+        TrafficReport {
+            duration_s: 600,
+            queries: own.take(TrafficReport::MAX_QUERY_COUNT).cloned().collect(),
+        }
+    }))
 }
 
-impl Capability {
-    const ALL: [Self; 8] = [
-        Self::Indexes,
-        Self::KeysAndSums,
-        Self::Thresholds,
-        Self::Extremes,
-        Self::FrequentCodes,
-        Self::BothExtremes,
-        Self::FilterParts,
-        Self::Boundaries,
-    ];
-
-    /// Converts `features` to those that the capability has. Returns whether all have an equivalent.
-    fn convert_features(self, features: &mut [Feature]) -> bool {
-        let all = features.to_vec();
-        let convert_feature = |feature: &mut Feature| {
-            match *feature {
-                Feature::Code(column, _) if self < Self::FrequentCodes => {
-                    *feature = Feature::Column(column, 1)
-                }
-                Feature::Bound(x) if self < Self::Boundaries => {
-                    *feature = Feature::Threshold(Expr::Value(x.column), x.threshold)
-                }
-                _ => {}
-            }
-            let is_opposite = |x: &Feature| matches!((x, &*feature), (Feature::Extreme(_, left), Feature::Extreme(_, right)) if left == right && x != feature);
-            self >= match feature {
-                Feature::Threshold(..) => Self::Thresholds,
-                Feature::Extreme(..) if all.iter().any(is_opposite) => Self::BothExtremes,
-                Feature::Extreme(..) => Self::Extremes,
-                _ => Self::KeysAndSums,
-            }
-        };
-        self > Self::Indexes && features.iter_mut().all(convert_feature)
+/// Prints the costs of all queries, and of those with each label.
+fn print_costs(table: &TableProfile, plans: &[ObservedQuery], labels: &[(String, usize)]) {
+    let mut plan_costs = estimate_scanned_rows(table, &Traffic::from_log(plans)).into_iter();
+    let mut costs = BTreeMap::<&str, Vec<f64>>::new();
+    for (label, plan_count) in labels {
+        let cost = plan_costs.by_ref().take(*plan_count).sum::<f64>() / 1e6;
+        for name in ["all", label] {
+            costs.entry(name).or_default().push(cost);
+        }
     }
-
-    /// Returns the query of `observation`, if a view with the capability could answer it.
-    fn convert_query(self, observation: &Observation) -> Option<ObservedQuery> {
-        let mut query = observation.query.clone()?;
-        if self < Self::FilterParts && query.split.take().is_some_and(|x| x.is_required) {
-            return None;
-        }
-        let branches = query.split.iter_mut().flat_map(|x| &mut x.branches);
-        for [features, _] in branches.filter_map(|branch| branch.features.as_mut()) {
-            self.convert_features(features);
-        }
-        self.convert_features(&mut query.features).then_some(query)
-    }
-}
-
-/// Prints one line for each capability. Returns the views of the last.
-fn compare_capabilities(
-    table: &TableProfile,
-    training: &[Observation],
-    test: &[Observation],
-) -> Vec<QueryPlan> {
-    let mut views = Vec::new();
-    for capability in Capability::ALL {
-        let queries = training.iter().filter_map(|x| capability.convert_query(x));
-        let mut reports = vec![TrafficReport::default(); COORDINATOR_COUNT];
-        for (index, query) in queries.enumerate() {
-            let report = &mut reports[index % COORDINATOR_COUNT];
-            report.duration_s = 600;
-            report.queries.push(query);
-        }
-        let start = Instant::now();
-        let traffic = Traffic::new(
-            table.schema,
-            &Vec::from_iter(&reports),
-            MAX_FAULTY_COUNT,
-            |_| true,
-        );
-        views = select_views(table, &traffic, &[]).added;
-        let elapsed = start.elapsed();
-        let queries = Vec::from_iter(test.iter().filter_map(|x| capability.convert_query(x)));
-        let mut costs = estimate_scanned_rows(table, &traffic, &views, &queries);
-        let others = test
-            .iter()
-            .filter(|x| capability.convert_query(x).is_none());
-        costs.extend(others.map(|x| x.scan_share * table.row_count as f64));
-        let compute_mean =
-            |costs: &mut dyn Iterator<Item = &f64>| costs.sum::<f64>() / test.len() as f64 / 1e6;
-        let unanswerable = compute_mean(&mut costs[queries.len()..].iter());
-        let is_rare =
-            |x: &Feature| matches!(x, Feature::Threshold(..)) && traffic.find_feature(x).is_none();
-        let rare = costs
-            .iter()
-            .zip(&queries)
-            .filter(|(_, query)| query.features.iter().any(is_rare));
-        let rare = compute_mean(&mut rare.map(|(cost, _)| cost));
+    let figures = costs.into_iter().map(|(label, mut costs)| {
         costs.sort_by(f64::total_cmp);
-        let [p99, p999] = [990, 999].map(|rank| costs[costs.len() * rank / 1_000] / 1e6);
-        let name = format!("{capability:?}");
-        println!(
-            "  {name:14} {:3} views in {elapsed:6.0?}: mean {:7.3} (no view possible {unanswerable:.3}, rare thresholds {rare:.3}), p99 {p99:6.1}, p99.9 {p999:6.1}",
-            views.len(),
-            compute_mean(&mut costs.iter()),
-        );
-    }
-    views
+        let [p90, p99, p999] = [900, 990, 999].map(|rank| costs[costs.len() * rank / 1_000].abs());
+        let mean = costs.iter().sum::<f64>() / costs.len() as f64;
+        format!("{label} {mean:.2} / {p90:.1} / {p99:.1} / {p999:.0}")
+    });
+    println!("  {}", Vec::from_iter(figures).join("; "));
 }

@@ -1,7 +1,7 @@
 //! Describes queries as a coordinator would, over a sample that stands for a larger table.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     fs,
     path::{Path, PathBuf},
     sync::Arc,
@@ -10,11 +10,12 @@ use std::{
 use anyhow::Context;
 use futures::executor::block_on;
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use tallyhouse_advisor::{ObservedQuery, RowSample, ViewSupport, Window};
 use tallyhouse_circuit::{QueryCircuit, split::PartId};
-use tallyhouse_plan::{Expr, QueryPlan, RowFacts};
+use tallyhouse_plan::{Expr, MAX_SAMPLE_ROWS, QueryPlan, RowFacts, ViewDefinition};
 use tallyhouse_primitives::{Geometry, Identity};
-use tallyhouse_schema::{ColumnIndex, EncodedRows, Layout, Role};
+use tallyhouse_schema::{EncodedRows, Layout, Role};
 use tallyhouse_sql::{Statement, TableInfo, parse_statement, split_statements};
 use tallyhouse_testkit::User;
 use tallyhouse_views::ViewLayout;
@@ -26,21 +27,18 @@ const PART_COUNT: usize = 256;
 const ROWS_PER_PART: usize = 32;
 const BUYER_COUNT: usize = 32;
 
-/// One plan. A repeated one is cached, and one that a declared materialized view answers is cheap, so
-/// those read nothing.
-#[derive(Default)]
-pub struct Observation {
-    pub query: Option<ObservedQuery>,
-    pub scan_share: f64,
-}
+type Labels = Vec<(String, usize)>;
 
 pub struct Observer {
     database: Mutex<Database>,
     pub info: Arc<TableInfo>,
+    pub sample: RowSample,
     layout: Layout,
     rows: EncodedRows,
-    indexes: Vec<Vec<ColumnIndex>>,
+    /// Each with whether it is a default index.
+    pub indexes: Vec<(ViewLayout, bool)>,
     declared_views: Vec<ViewLayout>,
+    windows: Mutex<HashMap<Vec<Expr>, Window>>,
 }
 
 /// One plan, and the views that the schema declares.
@@ -57,8 +55,11 @@ impl DeclaredViews<'_> {
 }
 
 impl ViewSupport for DeclaredViews<'_> {
-    fn has_declared_view(&self, part: &PartId) -> bool {
-        (self.circuit.derive_part(part)).is_ok_and(|part| self.can_answer(&part))
+    fn has_declared_view(&self, part: Option<&PartId>) -> bool {
+        match part {
+            Some(id) => (self.circuit.derive_part(id)).is_ok_and(|part| self.can_answer(&part)),
+            None => self.can_answer(self.circuit),
+        }
     }
 
     fn accepts_view(&self, _part: Option<&PartId>, _view: QueryPlan) -> bool {
@@ -75,7 +76,13 @@ impl Observer {
                 && !column.is_hidden()
                 && !script.contains(&format!("_{}_default_idx", column.name))
         });
-        let mut indexes = Vec::from_iter(columns.map(|(index, _)| vec![index]));
+        let mut indexes = Vec::from_iter(columns.filter_map(|(index, _)| {
+            let definition = ViewDefinition::for_index(String::new(), vec![Expr::Value(index)]);
+            Some((
+                ViewLayout::new(Geometry::DEFAULT, &info.schema, &definition).ok()?,
+                true,
+            ))
+        }));
         for sql in split_statements(script)? {
             let definition = match parse_statement(sql) {
                 Ok(Statement::CreateView { query, .. }) => {
@@ -89,58 +96,50 @@ impl Observer {
             let layout = ViewLayout::new(Geometry::DEFAULT, &info.schema, &definition)?;
             match layout.get_rollup() {
                 Some(_) => declared_views.push(layout),
-                None => indexes.push(layout.get_keys().iter().map(|key| key.column).collect()),
+                None => indexes.push((layout, false)),
             }
         }
+        let (rows, layout) = (
+            batch.encode(&info.schema, &info.dictionaries)?,
+            Layout::new(&info.schema),
+        );
+        let first_row = rows.row_count.saturating_sub(MAX_SAMPLE_ROWS as usize);
+        let sample = RowSample::new(&info.schema, rows.row_count - first_row, |column, row| {
+            (layout.get_column(column)?).read_row(|x| rows.get_vector(x), first_row + row)
+        });
         Ok(Self {
-            rows: batch.encode(&info.schema, &info.dictionaries)?,
-            layout: Layout::new(&info.schema),
             database: database.into(),
             info,
+            sample,
+            layout,
+            rows,
             indexes,
             declared_views,
+            windows: Mutex::default(),
         })
     }
 
-    /// Returns the newest rows, for a table of `row_count` rows.
-    pub fn build_sample(&self, row_count: u64) -> RowSample {
-        let rows =
-            self.rows.row_count.saturating_sub(RowSample::MAX_ROW_COUNT)..self.rows.row_count;
-        let vectors = self
-            .rows
-            .vectors
-            .iter()
-            .map(|x| x.as_slice().slice(rows.clone()).to_vector());
-        let source_row_count = row_count * rows.len() as u64 / self.rows.row_count as u64;
-        RowSample::new(self.layout.clone(), vectors.collect(), source_row_count)
+    /// Returns the plans that read rows, and the label of each query with its number of those. A repeated query is
+    /// cached, and a declared materialized view is cheap, so they have none.
+    pub fn observe_file(&self, path: &Path) -> anyhow::Result<(Vec<ObservedQuery>, Labels)> {
+        let (text, mut seen) = (fs::read_to_string(path)?, HashSet::new());
+        let lines = Vec::from_iter(text.lines().map(|line| (line, seen.insert(line))));
+        let observe_line = |(index, (line, is_new)): (usize, (&str, bool))| {
+            let (label, sql) = line.split_once('\t').context("a query has no label")?;
+            let plans = is_new
+                .then(|| self.database.lock().plan_query(sql))
+                .transpose();
+            let buyer = Identity([(index % BUYER_COUNT) as u8; 32]);
+            let plans = plans.with_context(|| sql.to_owned())?.into_iter().flatten();
+            let observed = Vec::from_iter(plans.filter_map(|plan| self.observe_plan(buyer, &plan)));
+            anyhow::Ok(((label.to_owned(), observed.len()), observed))
+        };
+        let observed = lines.into_par_iter().enumerate().map(observe_line);
+        let (labels, observed): (_, Vec<_>) = observed.collect::<anyhow::Result<_>>()?;
+        Ok((observed.concat(), labels))
     }
 
-    pub fn observe_file(&self, path: &Path) -> anyhow::Result<Vec<Observation>> {
-        let (mut seen, mut observations, sample) =
-            (HashSet::new(), Vec::new(), self.build_sample(0));
-        for (index, line) in fs::read_to_string(path)?.lines().enumerate() {
-            let (_, sql) = line.split_once('\t').context("a query has no label")?;
-            let plans = self.database.lock().plan_query(sql);
-            for plan in plans.with_context(|| sql.to_owned())? {
-                observations.push(match seen.insert(plan.clone()) {
-                    true => self.observe_plan(
-                        Identity([(index % BUYER_COUNT) as u8; 32]),
-                        &plan,
-                        &sample,
-                    )?,
-                    false => Observation::default(),
-                });
-            }
-        }
-        Ok(observations)
-    }
-
-    fn observe_plan(
-        &self,
-        buyer: Identity,
-        plan: &QueryPlan,
-        sample: &RowSample,
-    ) -> anyhow::Result<Observation> {
+    fn observe_plan(&self, buyer: Identity, plan: &QueryPlan) -> Option<ObservedQuery> {
         let TableInfo {
             schema,
             dictionaries,
@@ -149,7 +148,7 @@ impl Observer {
         } = &*self.info;
         let get_max_code = |column| dictionaries.get(&column).map_or(0, |x| x.len());
         let circuit =
-            QueryCircuit::new(Geometry::DEFAULT, plan, schema, get_max_code, Some(*days))?;
+            QueryCircuit::new(Geometry::DEFAULT, plan, schema, get_max_code, Some(*days)).ok()?;
         let mut facts = RowFacts::default();
         facts.days.extend(self.info.other_days.clone());
         facts
@@ -160,31 +159,35 @@ impl Observer {
             facts,
             layouts: &self.declared_views,
         };
-        if declared.can_answer(&circuit) {
-            return Ok(Observation::default());
-        }
-        let window = self.find_window(plan);
-        Ok(Observation {
-            query: ObservedQuery::new(buyer, &circuit, &window, (&self.indexes, &declared), sample),
-            scan_share: window.estimate_scan_share(&circuit, &self.indexes, sample),
-        })
+        let observer = tallyhouse_advisor::Observer {
+            sample: &self.sample,
+            layouts: self.indexes.iter().map(|(layout, _)| layout).collect(),
+        };
+        observer.observe_circuit(buyer, &circuit, &self.find_window(plan), &declared)
     }
 
     fn find_window(&self, plan: &QueryPlan) -> Window {
-        let mut parts = vec![Some(Vec::new()); PART_COUNT];
-        for conjunct in plan.filter.clone().into_conjuncts() {
-            let (Expr::Step(..), &[column]) =
-                (&conjunct, &Vec::from_iter(conjunct.list_columns())[..])
-            else {
-                continue;
-            };
-            if self.info.schema.columns()[usize::from(column)]
-                .data_type
-                .ticks_per_day()
-                .is_none()
-            {
-                continue;
+        let mut conjuncts = plan.filter.clone().into_conjuncts();
+        conjuncts.retain(|conjunct| {
+            match (conjunct, &Vec::from_iter(conjunct.list_columns())[..]) {
+                (Expr::Step(..), [column]) => (self.info.schema.get_column(*column))
+                    .is_some_and(|x| x.data_type.ticks_per_day().is_some()),
+                _ => false,
             }
+        });
+        let known = self.windows.lock().get(&conjuncts).cloned();
+        known.unwrap_or_else(|| {
+            let window = self.evaluate_window(&conjuncts);
+            self.windows.lock().insert(conjuncts, window.clone());
+            window
+        })
+    }
+
+    /// Each of `conjuncts` compares one date or timestamp.
+    fn evaluate_window(&self, conjuncts: &[Expr]) -> Window {
+        let mut parts = vec![Some(Vec::new()); PART_COUNT];
+        for conjunct in conjuncts {
+            let column = conjunct.list_columns().pop_first().unwrap_or_default();
             for (index, part) in parts.iter_mut().enumerate() {
                 let rows = (index * self.rows.row_count / PART_COUNT..).take(ROWS_PER_PART);
                 let layout = &self.layout.columns()[usize::from(column)];

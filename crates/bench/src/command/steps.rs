@@ -31,12 +31,11 @@ use crate::{
 /// The time to create the clients and schedules of a run.
 const START_DELAY_MS: u64 = 3_000;
 /// Lets every node reach a release point after the last write.
-const SETTLE_DELAY: Duration = Duration::from_secs(3);
-const VIEW_TIMEOUT: Duration = Duration::from_secs(1_800);
+pub(super) const SETTLE_DELAY: Duration = Duration::from_secs(3);
 const IDLE_QUERY_TIMEOUT: Duration = Duration::from_secs(300);
 
 impl Bench<'_> {
-    async fn read_table(&self, name: &str) -> anyhow::Result<Table> {
+    pub(super) async fn read_table(&self, name: &str) -> anyhow::Result<Table> {
         // A node that is a few blocks behind may not have the table that was just created.
         for _ in 0..SETTLE_DELAY.as_secs() * 4 {
             match driver::find_table(&self.participants, name).await? {
@@ -45,33 +44,6 @@ impl Bench<'_> {
             }
         }
         anyhow::bail!("the table {name} does not exist; run the step `setup` first")
-    }
-
-    /// Waits until the nodes have attested all views. A run with a start time does not wait.
-    async fn wait_for_views(&self, name: &str) -> anyhow::Result<Table> {
-        let (owner, table) = (
-            self.participants.open_owner()?,
-            self.read_table(name).await?,
-        );
-        let deadline = Instant::now() + VIEW_TIMEOUT;
-        let (start_ms, mut has_waited) = (self.sampler.start_phase(), false);
-        while self.options.start_at.is_none() && !self.timeline.is_stopped() {
-            let mut views = owner.read_view_progress(table.id, deadline.into()).await?;
-            views.retain(|view| view.attested_unit_count < view.unit_count);
-            ensure!(
-                Instant::now() < deadline,
-                "views are incomplete after {VIEW_TIMEOUT:?}: {views:?}"
-            );
-            if views.is_empty() && has_waited {
-                self.sampler.end_phase(PhaseName::Views, start_ms);
-            }
-            tokio::time::sleep(SETTLE_DELAY).await;
-            if views.is_empty() {
-                break;
-            }
-            has_waited = true;
-        }
-        self.read_table(name).await
     }
 
     /// Refuses flags that differ from those with which the directory was first used.
@@ -136,8 +108,8 @@ impl Bench<'_> {
                 row_count as f64 / seconds
             );
         }
-        if options.step == Some(Step::Views) {
-            self.wait_for_views(workload.table().name).await?;
+        if options.includes_step(Step::Views) {
+            self.prepare_views(&generator).await?;
         }
         Ok(generator)
     }
@@ -307,7 +279,11 @@ impl Bench<'_> {
     ) -> anyhow::Result<PathBuf> {
         let (options, table) = (self.options, generator.table());
         let mut faults = FaultInjector::default();
-        let stored = self.wait_for_views(table.name).await?;
+        if options.step == Some(Step::Run) {
+            self.wait_for_views(table.name, self.sampler.start_phase())
+                .await?;
+        }
+        let stored = self.read_table(table.name).await?;
         let (table_id, head, grants) = (stored.id, &stored.head, options.setup.get_grants());
         let noise = (grants != Grants::Exact).then(|| {
             let writer_count = table.writer_shares.value_count();

@@ -6,7 +6,8 @@ use rand_distr::Exp1;
 
 use super::{Grants, Shard, clients::format_buyer_name};
 use crate::workload::{
-    Generator, Query, QueryClass, StreamBatch, choose_query, derive_rng, distribution::Discrete,
+    ChosenQuery, Generator, Query, QueryClass, StreamBatch, choose_query, derive_rng,
+    distribution::{Discrete, WorkloadRng},
 };
 
 const MINUTE_MS: u64 = 60_000;
@@ -99,6 +100,45 @@ pub fn find_peak_ms(duration_ms: u64) -> u64 {
     }
 }
 
+fn choose_allowed_query(
+    generator: &Generator,
+    options: &LoadOptions,
+    grants: Grants,
+    today: i64,
+    rng: &mut WorkloadRng,
+) -> ChosenQuery {
+    loop {
+        let chosen = choose_query(generator.workload(), today, rng);
+        let is_published = chosen.class == QueryClass::Published;
+        let chosen = match grants {
+            Grants::Strict => chosen
+                .restrict_to_default_grant(generator.table())
+                .filter(|_| is_published),
+            Grants::Noise | Grants::Exact => {
+                Some(chosen).filter(|_| is_published || !options.published_only)
+            }
+        };
+        if let Some(chosen) = chosen {
+            return chosen;
+        }
+    }
+}
+
+/// Returns the SQL of `count` queries at `now_ms`. No run has their seed.
+pub fn list_warm_up_queries(
+    generator: &Generator,
+    options: &LoadOptions,
+    grants: Grants,
+    count: u32,
+    now_ms: u64,
+) -> Vec<String> {
+    let mut rng = derive_rng("warm-up", &[generator.dataset().seed]);
+    let today = (now_ms / DAY_MS) as i64;
+    let queries =
+        (0..count).map(|_| choose_allowed_query(generator, options, grants, today, &mut rng));
+    Vec::from_iter(queries.map(|chosen| chosen.query.render_sql(generator.table())))
+}
+
 /// Returns the queries of the buyers of `shard`, by due time. Arrivals are a Poisson process.
 /// About `sample_size` of the queries of all shards are sampled.
 pub fn schedule_queries(
@@ -134,21 +174,7 @@ pub fn schedule_queries(
         }
         let buyer = buyers.sample_index(&mut rng);
         let today = ((start_ms + offset_ms) / DAY_MS) as i64;
-        let chosen = loop {
-            let chosen = choose_query(generator.workload(), today, &mut rng);
-            let is_published = chosen.class == QueryClass::Published;
-            let chosen = match grants {
-                Grants::Strict => chosen
-                    .restrict_to_default_grant(generator.table())
-                    .filter(|_| is_published),
-                Grants::Noise | Grants::Exact => {
-                    Some(chosen).filter(|_| is_published || !options.published_only)
-                }
-            };
-            if let Some(chosen) = chosen {
-                break chosen;
-            }
-        };
+        let chosen = choose_allowed_query(generator, options, grants, today, &mut rng);
         if shard.owns_item(buyer as u64) {
             queries.push(ScheduledQuery {
                 is_sampled: sample_rng.random::<f64>() * expected_count < sample_size as f64,
@@ -166,7 +192,7 @@ pub fn schedule_queries(
 impl ScheduledQuery {
     pub fn from_chosen(
         generator: &Generator,
-        chosen: crate::workload::ChosenQuery,
+        chosen: ChosenQuery,
         buyer: String,
         offset_ms: u64,
     ) -> Self {

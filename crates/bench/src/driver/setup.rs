@@ -4,7 +4,7 @@ use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::Context;
 use tallyhouse_client::{
-    Client, StatementOptions, retry_until,
+    Client, StatementOptions, is_warm_up_index, retry_until,
     sql::{IndexDefinition, Query, Statement, parse_statement, split_statements},
 };
 use tallyhouse_ledger_types::{
@@ -43,16 +43,24 @@ pub struct SetupOptions {
     /// Use the CREATE MATERIALIZED VIEW and CREATE INDEX statements of FILE in place of the workload's
     #[arg(long, value_name = "FILE")]
     pub views: Option<PathBuf>,
-    /// Declare no materialized views or indexes, and drop those that exist, default indexes too
+    /// Use no views: drop the indexes, and the declared and automatic views
     #[arg(long, conflicts_with = "views")]
     pub no_views: bool,
     /// Let the table's rows expire after this many days
     #[arg(long, value_name = "DAYS")]
     pub retention_days: Option<u16>,
-    /// Let the nodes choose views of this size, in percent of the table's. They learn from earlier runs,
-    /// so warm them up with another --run-seed
-    #[arg(long, value_name = "PERCENT", conflicts_with = "no_views")]
-    pub automatic_views_percent: Option<u16>,
+    /// The limit on all views and indexes, in percent of the rows' size. 0 turns automatic views off
+    #[arg(
+        long,
+        value_name = "PERCENT",
+        default_value_t = 100,
+        conflicts_with = "no_views"
+    )]
+    pub automatic_views_percent: u16,
+    /// The step `views` first chooses automatic views from this many queries of another seed. With 0,
+    /// the nodes learn from the run
+    #[arg(long, value_name = "COUNT", default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(..=10_000_000))]
+    pub warm_up_queries: u32,
 }
 
 /// The terms of the buyers' grants.
@@ -66,6 +74,11 @@ pub enum Grants {
 }
 
 impl SetupOptions {
+    /// Returns the `automatic_views_percent` that the flags set.
+    pub fn get_view_budget(&self) -> u16 {
+        self.automatic_views_percent * u16::from(!self.no_views)
+    }
+
     pub fn get_grants(&self) -> Grants {
         match (self.exact, self.strict) {
             (true, _) => Grants::Exact,
@@ -179,10 +192,9 @@ pub async fn set_up_tables(
     };
     let existing = find_table(participants, name).await?;
     replace_views(&owner, existing, &script, options.no_views).await?;
-    if let Some(percent) = options.automatic_views_percent {
-        let sql = format!("ALTER TABLE {name} SET (automatic_views_percent = {percent})");
-        execute_statement(&owner, &sql).await?;
-    }
+    let percent = options.get_view_budget();
+    let sql = format!("ALTER TABLE {name} SET (automatic_views_percent = {percent})");
+    execute_statement(&owner, &sql).await?;
 
     let derive_identities = |count, format_name: fn(usize) -> String| {
         Vec::from_iter((0..count).map(|index| participants.derive_identity(&format_name(index))))
@@ -247,7 +259,7 @@ async fn replace_views(
     };
     for view in existing
         .iter()
-        .filter(|x| drops_defaults || !x.id.is_default_index())
+        .filter(|x| drops_defaults || x.is_declared() && !is_warm_up_index(x))
     {
         let (_, definition) = describe_view(&view.definition.sql)?;
         match missing

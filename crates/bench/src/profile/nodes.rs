@@ -15,6 +15,10 @@ use super::NodeUsage;
 /// A paused node never replies. Its counters are added to a later sample.
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(1);
 const TIME_FACTOR_NAME: &str = "tallyhouse_query_time_factor";
+const STORED_BYTES_NAMES: [&str; 2] = [
+    "tallyhouse_ingest_stored_bytes",
+    "tallyhouse_views_stored_bytes",
+];
 
 type Series = BTreeMap<String, f64>;
 
@@ -117,6 +121,9 @@ impl NodeMonitor {
             }
             let time_factor = series.get(TIME_FACTOR_NAME).unwrap_or(&0.0);
             usage.time_factor = usage.time_factor.max(*time_factor);
+            for (total, name) in usage.stored_bytes.iter_mut().zip(STORED_BYTES_NAMES) {
+                *total += series.get(name).unwrap_or(&0.0);
+            }
             *previous = series;
         }
         usage.memory_budget_bytes = configs.first()?.1.get_memory_budget_bytes().ok()?;

@@ -101,6 +101,11 @@ impl Report {
                 1_500.0,
             ),
             ("idle scan, verify ms", scan.verify_ms.max, 400.0),
+            (
+                "views and indexes, % of the rows",
+                (self.nodes.as_ref()).map_or(f64::NAN, |nodes| nodes.compute_stored_percent()),
+                100.0,
+            ),
             ("peak node memory, MiB", peak_mib, budget_mib),
         ];
         let measured = targets

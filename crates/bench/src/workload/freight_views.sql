@@ -18,13 +18,3 @@ CREATE MATERIALIZED VIEW container_days AS
   SELECT container_type, customs_hold, port, date_trunc('day', arrived_at) AS day,
          count(*) AS row_count, count(dwell_minutes) AS dwell_count, sum(dwell_minutes) AS dwell_sum
   FROM shipments GROUP BY 1, 2, 3, 4;
-
-CREATE MATERIALIZED VIEW port_dwell_histograms AS
-  SELECT port, percentile_cont(0.5) WITHIN GROUP (ORDER BY dwell_minutes) AS median_dwell
-  FROM shipments GROUP BY 1;
-
-CREATE INDEX port_dwells ON shipments (port) INCLUDE (dwell_minutes) WITH (merged = true);
-CREATE INDEX ON shipments (port, origin_port);
-CREATE INDEX ON shipments (port, firm);
-CREATE INDEX ON shipments (port, commodity);
-CREATE INDEX ON shipments (port, customs_hold, container_type);

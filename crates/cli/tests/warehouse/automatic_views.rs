@@ -5,7 +5,9 @@ use std::{
     sync::atomic::{AtomicI64, Ordering},
 };
 
-use tallyhouse_client::{Client, Profile, ViewProgress};
+use tallyhouse_client::{
+    Client, ErrorKind, Profile, ViewProgress, WarmUpOptions, parse_table_name,
+};
 use tallyhouse_deploy::NetworkOptions;
 use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan, StepFunction};
 use tallyhouse_primitives::{I256, SigningKey, codec};
@@ -20,9 +22,9 @@ use crate::{
 /// Eight runs, of which the first two are old enough to be merged.
 const SEGMENT_COUNT: i64 = 32;
 const ROW_COUNT: i64 = SEGMENT_COUNT * SEGMENT_ROWS + 9;
-/// Every buyer compares with these.
-const SHARED_THRESHOLDS: [i64; 2] = [-20, 600];
-/// Only one buyer compares with this.
+/// Every buyer compares with these, which the fixed grids have.
+const SHARED_THRESHOLDS: [i64; 2] = [-20, 500];
+/// No grid has this.
 const PRIVATE_THRESHOLD: i64 = 333;
 
 /// A query whose plan differs with `first_day`, which counts from the table's first day.
@@ -166,11 +168,18 @@ impl Fixture {
         .await;
     }
 
+    pub async fn add_view_with_thresholds(&self, thresholds: [i64; 2]) {
+        let log = Vec::from_iter((0..20).map(|index| format_query(thresholds, -index)));
+        let (name, options) = (parse_table_name("calls").unwrap(), WarmUpOptions::default());
+        let report = self.owner.warm_up_views(&name, &log, &options).await;
+        assert_eq!(report.unwrap().unwrap().added_count, 1);
+    }
+
     async fn assert_exact_windows(&self, row_count: i64) {
         for (thresholds, first_day) in [
             (SHARED_THRESHOLDS, 0),
             (SHARED_THRESHOLDS, 100),
-            ([PRIVATE_THRESHOLD, 600], 300),
+            ([PRIVATE_THRESHOLD, 500], 300),
         ] {
             let (sql, expected) = (
                 format_query(thresholds, first_day),
@@ -231,6 +240,48 @@ async fn views_follow_the_shared_traffic_while_the_owner_consents() {
             .await
             .is_empty()
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_owner_chooses_views_from_a_log_of_queries() {
+    let (fixture, buyers) = Fixture::start_with_buyers(1).await;
+    let (name, options) = (parse_table_name("calls").unwrap(), WarmUpOptions::default());
+    let queries = (0..40).map(|index| {
+        let low = [PRIVATE_THRESHOLD, SHARED_THRESHOLDS[0]][index as usize % 2];
+        format_query([low, SHARED_THRESHOLDS[1]], -index)
+    });
+    let log = Vec::from_iter(queries.chain(["SELECT missing FROM calls".into()]));
+    let warm_up = async |client: &Client| client.warm_up_views(&name, &log, &options).await;
+    assert!(warm_up(&fixture.owner).await.unwrap().is_none());
+    fixture.append_rows(0..ROW_COUNT).await;
+    assert_eq!(
+        warm_up(&buyers[0]).await.unwrap_err().kind,
+        ErrorKind::Denied
+    );
+
+    let report = warm_up(&fixture.owner).await.unwrap().unwrap();
+    assert_eq!((report.planned_count, report.skipped_count), (40, 1));
+    assert!(
+        report.added_count > 0 && report.mean_rows[1] < report.mean_rows[0],
+        "{report}"
+    );
+    fixture.wait_for_coverage(SEGMENT_COUNT).await;
+    assert!(
+        !fixture
+            .list_read_generations(PRIVATE_THRESHOLD)
+            .await
+            .is_empty()
+    );
+    fixture.assert_exact_windows(ROW_COUNT).await;
+    let repeated = warm_up(&fixture.owner).await.unwrap().unwrap();
+    assert_eq!(
+        (repeated.added_count, repeated.kept_count),
+        (0, report.added_count)
+    );
+
+    fixture.set_view_budget(0).await;
+    let error = warm_up(&fixture.owner).await.unwrap_err();
+    assert!(error.message.contains("automatic_views_percent"), "{error}");
 }
 
 #[cfg(feature = "byzantine")]

@@ -39,7 +39,7 @@ fuzz_calls! {
     scheduler_calls: SetWaiterCount, ShareDemand;
     audit_calls: DiscloseShards, CompareFingerprints;
     payment_calls: LockAccount, PayVoucher, ReportDiscard, ExchangeSubtotals;
-    health_calls: GetStorageHealth, ListAvoidedWorkers;
+    health_calls: GetStorageHealth, GetViewHealth, ListAvoidedWorkers;
     state_calls: ReadState, ReadDictionary, ReadManifest;
     sync_calls: GetBlocks, GetSnapshot, GetCandidate, GetRecoveryReport, GetViewEvidence, ForwardRecord;
     snapshot_calls: OpenSnapshot, ReadSnapshotChunk;

@@ -364,10 +364,9 @@ async fn each_filter_reads_its_own_view_and_a_missing_view_changes_no_result() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn any_threshold_reads_the_buckets_of_a_view_and_its_boundary_from_an_index() {
-    let (fixture, buyers) = Fixture::start_with_buyers(1).await;
+    let (fixture, _) = Fixture::start_with_buyers(1).await;
     fixture.append_rows(0..ROW_COUNT).await;
-    fixture.set_view_budget(200).await;
-    fixture.query_until_views_exist(&buyers).await;
+    fixture.add_view_with_thresholds([-20, 600]).await;
     run_sql(&fixture.owner, "CREATE INDEX dwells ON calls (dwell)")
         .await
         .unwrap();

@@ -29,7 +29,7 @@ fn encodings_match_their_pins() {
         ProposeChunk, CheckPendingChunk, GetRewriteSignature, ProbeLink, FetchObject, AnswerQuery, FetchAnswer,
         SummarizeValues,
         ProvePiece, ProveMerge, GetWorkerLoad, ReadTexts, AuditView, LockAccount, PayVoucher,
-        ReportDiscard, ExchangeSubtotals, GetStorageHealth, ListAvoidedWorkers, ReadState,
+        ReportDiscard, ExchangeSubtotals, GetStorageHealth, GetViewHealth, ListAvoidedWorkers, ReadState,
         ReadDictionary, ReadManifest, GetBlocks, GetSnapshot, GetCandidate, GetPendingRecord,
         GetRecoveryReport, GetViewEvidence, ForwardRecord, OpenSnapshot, ReadSnapshotChunk,
         SignViews, GetViewCommitments, ListScanUsage, SetWaiterCount, ShareDemand, DiscloseShards,

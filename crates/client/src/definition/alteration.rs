@@ -100,7 +100,7 @@ impl Client {
         })
     }
 
-    pub(super) async fn find_own_table(
+    pub(crate) async fn find_own_table(
         &self,
         name: &TableName,
         deadline: Instant,

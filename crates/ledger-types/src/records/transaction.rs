@@ -277,6 +277,13 @@ pub enum Operation {
         #[serde(serialize_with = "Extension::<6>::serialize_variant")]
         table: TableId,
     },
+    /// Drops the table's automatic views but `kept_views`, and adds one for each plan. Owner only.
+    SetAutomaticViews {
+        #[serde(serialize_with = "Extension::<6>::serialize_variant")]
+        table: TableId,
+        kept_views: Vec<crate::ViewId>,
+        added_plans: Vec<tallyhouse_plan::QueryPlan>,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

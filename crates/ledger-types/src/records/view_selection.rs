@@ -6,7 +6,9 @@ use tallyhouse_primitives::Signable;
 
 use crate::{TableId, ViewId};
 
-pub const MAX_AUTOMATIC_VIEWS: usize = 48;
+pub const MAX_AUTOMATIC_VIEWS: usize = 1_024;
+/// The limit in the blocks of formats 4 and 5.
+pub const MAX_FORMAT_4_AUTOMATIC_VIEWS: usize = 48;
 /// Automatic views do not count toward a table's metadata quota, so this bounds each one's encoded plan.
 pub const MAX_AUTOMATIC_PLAN_BYTES: usize = 16 << 10;
 

@@ -1,7 +1,8 @@
 //! The work of executing a record, in units of one new dictionary value: about 2 µs.
 
 use crate::{
-    GenerationAction, MAX_AUTOMATIC_VIEWS, MAX_RUN_SEGMENTS, Membership, Operation, Record,
+    GenerationAction, MAX_AUTOMATIC_VIEWS, MAX_FORMAT_4_AUTOMATIC_VIEWS, MAX_RUN_SEGMENTS,
+    Membership, Operation, Record,
 };
 
 /// The limit on the work of one block. It leaves most of a proposal's timeout to a busy machine.
@@ -48,6 +49,7 @@ impl Operation {
             // It may verify the keys of a whole cluster.
             Self::Membership(_) => ALTERATION_WORK,
             Self::ConsentToRetention { .. } => TABLE_WORK,
+            Self::SetAutomaticViews { .. } => MAX_AUTOMATIC_VIEWS * OPERATION_WORK,
             Self::FundEscrows { clusters, .. } => clusters.len() * ESCROW_WORK,
             Self::CloseEscrows { .. } | Self::WithdrawEscrows { .. } => {
                 membership.cluster_count() * ESCROW_WORK
@@ -90,7 +92,11 @@ impl Record {
                 }
                 GenerationAction::Remove(_) => OPERATION_WORK,
             },
-            Self::ViewSelection(_) => 2 * MAX_AUTOMATIC_VIEWS * OPERATION_WORK,
+            Self::ViewSelection(certificate) => {
+                let selection = &certificate.message;
+                let count = selection.removed_views.len() + selection.added_plans.len();
+                count.max(2 * MAX_FORMAT_4_AUTOMATIC_VIEWS) * OPERATION_WORK
+            }
             Self::Rewrite(_) => 2 * ALTERATION_WORK,
             // The number of records bounds these. The numbering after a backfill has its own limit.
             Self::Complaint(_)

@@ -1,12 +1,12 @@
-//! The views that a table's coordinators choose, with the consent of its owner.
+//! The views that a table's coordinators choose, or its owner from a log of queries.
 
 use tallyhouse_plan::{QueryPlan, ViewDefinition};
-use tallyhouse_primitives::codec;
+use tallyhouse_primitives::{Identity, codec};
 
 use super::Executor;
 use tallyhouse_ledger_types::{
-    Certificate, MAX_AUTOMATIC_PLAN_BYTES, MAX_AUTOMATIC_VIEWS, Rejection, StateReader, TableId,
-    ViewId, ViewSelection, internal::check_limit,
+    Certificate, MAX_AUTOMATIC_PLAN_BYTES, MAX_AUTOMATIC_VIEWS, MAX_FORMAT_4_AUTOMATIC_VIEWS,
+    Rejection, StateReader, TableId, ViewId, ViewSelection, internal::check_limit,
 };
 
 impl Executor {
@@ -24,22 +24,56 @@ impl Executor {
         }
         let views = self.state.list_automatic_views(table);
         let is_removed = |view: ViewId| selection.removed_views.contains(&view);
-        let kept_count = views.iter().filter(|view| !is_removed(view.id)).count();
         if !views
             .iter()
             .map(|view| &view.id)
             .eq(&selection.expected_views)
-            || kept_count == views.len() && selection.added_plans.is_empty()
+            || !views.iter().any(|view| is_removed(view.id)) && selection.added_plans.is_empty()
         {
             return Err(Rejection::NoEffect);
         }
+        self.change_automatic_views(table, is_removed, &selection.added_plans)
+    }
+
+    pub(super) fn set_automatic_views(
+        &mut self,
+        signer: Identity,
+        table: TableId,
+        kept_views: &[ViewId],
+        added_plans: &[QueryPlan],
+    ) -> Result<(), Rejection> {
+        self.check_owner(signer, table)?;
         check_limit(
-            "the table's count of automatic views",
-            kept_count + selection.added_plans.len(),
+            "the count of kept views",
+            kept_views.len(),
             MAX_AUTOMATIC_VIEWS,
         )?;
+        if self.state.list_view_selectors(table).is_empty() {
+            return Err(Rejection::InvalidInput(
+                "automatic views need automatic_views_percent and replicated_segments above 0"
+                    .into(),
+            ));
+        }
+        self.change_automatic_views(table, |view| !kept_views.contains(&view), added_plans)
+    }
+
+    fn change_automatic_views(
+        &mut self,
+        table: TableId,
+        is_removed: impl Fn(ViewId) -> bool,
+        added_plans: &[QueryPlan],
+    ) -> Result<(), Rejection> {
+        let views = self.state.list_automatic_views(table);
+        check_limit(
+            "the table's count of automatic views",
+            views.iter().filter(|view| !is_removed(view.id)).count() + added_plans.len(),
+            match self.get_rules().has_default_automatic_views {
+                true => MAX_AUTOMATIC_VIEWS,
+                false => MAX_FORMAT_4_AUTOMATIC_VIEWS,
+            },
+        )?;
         self.drop_automatic_views(table, is_removed)?;
-        (selection.added_plans.iter()).try_for_each(|plan| self.add_automatic_view(table, plan))
+        (added_plans.iter()).try_for_each(|plan| self.add_automatic_view(table, plan))
     }
 
     fn add_automatic_view(&mut self, table: TableId, plan: &QueryPlan) -> Result<(), Rejection> {

@@ -276,6 +276,11 @@ impl Executor {
                     false => self.schedule_numbering(table, false),
                 }
             }
+            Operation::SetAutomaticViews {
+                table,
+                ref kept_views,
+                ref added_plans,
+            } => self.set_automatic_views(signer, table, kept_views, added_plans),
             Operation::SetRetention {
                 ref name,
                 retention_days,

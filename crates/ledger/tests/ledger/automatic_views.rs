@@ -106,6 +106,26 @@ fn coordinators_change_only_automatic_views_and_only_with_consent() {
         usage.metadata_bytes
     );
 
+    let set_views = |kept: &[u32], added_count| Operation::SetAutomaticViews {
+        table,
+        kept_views: kept.iter().copied().map(ViewId).collect(),
+        added_plans: vec![build_view().plan; added_count],
+    };
+    let other_key = tallyhouse_primitives::SigningKey::from_seed([77; 32]);
+    assert!(
+        (fixture
+            .chain
+            .execute_operation(&other_key, set_views(&[], 1)))
+        .is_err()
+    );
+    assert!((fixture.execute_as_owner(set_views(&[3], MAX_AUTOMATIC_VIEWS))).is_err());
+    fixture.execute_as_owner(set_views(&[3], 100)).unwrap();
+    assert_eq!(
+        fixture.list_view_ids(),
+        Vec::from_iter([0].into_iter().chain(3..104))
+    );
+
     fixture.set_view_budget(0);
     assert_eq!(fixture.list_view_ids(), [0]);
+    assert!(fixture.execute_as_owner(set_views(&[], 1)).is_err());
 }

@@ -20,6 +20,7 @@ use tallyhouse_ledger_types::{Certificate, NodeSigned, Record, TableId, UnitId, 
 use tallyhouse_primitives::{NodeId, Signable, Signature, codec};
 use tallyhouse_rpc::{Rpc, RpcError};
 
+use super::inputs::needs_initial_views;
 use crate::{Materializer, generations::run_on_pool};
 
 /// A round lasts this many release intervals.
@@ -188,6 +189,10 @@ impl Materializer {
             let now_ms = chain.clock().now_ms();
             tokio::time::sleep(Duration::from_millis(round_ms - now_ms % round_ms)).await;
             let state = chain.get_latest().state.clone();
+            let large_tables = state
+                .list_table_ids()
+                .filter(|x| needs_initial_views(&state, *x));
+            large_tables.for_each(|table| self.traffic.add_table(table));
             for table in self
                 .traffic
                 .retain_tables(|x| state.list_view_selectors(x).contains(&node))

@@ -1,47 +1,64 @@
 //! The selection that follows from a state, the coordinators' reports and a sample of one segment.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tallyhouse_advisor::{
-    ExistingView, RowSample, TableProfile, Traffic, TrafficReport, ViewChange, select_views,
+    ObservedQuery, Observer, RowSample, SAMPLED_SEGMENT_COUNT, SegmentDays, StoredView, TableState,
+    Traffic, TrafficReport, list_initial_plans, select_views,
 };
 use tallyhouse_ledger::State;
-use tallyhouse_ledger_types::{
-    Generation, LaneId, MAX_AUTOMATIC_VIEWS, SegmentInterval, StateReader, Table, TableId, Unit,
-    ViewSelection,
-};
-use tallyhouse_primitives::{IntVector, Level};
-use tallyhouse_schema::{Encoding, Layout, Role};
+use tallyhouse_ledger_types::{Grant, LaneId, StateReader, Table, TableId, Unit, ViewSelection};
+use tallyhouse_plan::ViewKind;
+use tallyhouse_primitives::{Identity, Level};
+use tallyhouse_schema::Layout;
+use tallyhouse_verifier::CompiledQuery;
+use tallyhouse_views::ViewLayout;
 
 use crate::Materializer;
 
-/// A view counts as derived once its generations cover this many tenths of the runs.
-const MIN_DERIVED_TENTHS: usize = 9;
 /// Other coordinators may still be copying the newest full segments.
 const SKIPPED_SEGMENT_COUNT: usize = 1;
+/// A smaller table is scanned within a second, so it gets views only from its traffic.
+const MIN_ROWS_FOR_INITIAL_VIEWS: u64 = 1 << 24;
+/// The views of a warm-up that follows a load within this time are the first to be derived.
+const INITIAL_VIEW_DELAY_S: f64 = 120.0;
+const MAX_INITIAL_GRANT_COUNT: usize = 8;
 
-fn is_derived(runs: &[SegmentInterval], generations: &[Generation]) -> bool {
-    let covered = runs
-        .iter()
-        .filter(|run| generations.iter().any(|x| x.id.segments.contains(**run)));
-    covered.count() >= (runs.len() * MIN_DERIVED_TENTHS / 10).max(1)
+/// Returns whether `table` is large enough for automatic views before it has traffic.
+pub(super) fn needs_initial_views(state: &State, table: TableId) -> bool {
+    let segment_count = state.count_numbered_segments(table);
+    let segment_bits = state.genesis().geometry().row_bits(Level::Segment);
+    u64::from(segment_count) << segment_bits >= MIN_ROWS_FOR_INITIAL_VIEWS
 }
 
-/// Returns the days over which the rows of `runs` have arrived, by the date that follows their order best.
-fn count_days(state: &State, table: TableId, runs: &[SegmentInterval]) -> Option<u32> {
-    let [first, last] =
-        [runs.first()?.start, runs.last()?.end - 1].map(|x| state.get_numbered_segment(table, x));
-    let list_days = |unit: &Unit| {
-        Vec::from_iter(
-            [unit.days]
-                .into_iter()
-                .chain(unit.column_days.iter().map(|x| x.1)),
-        )
-    };
-    let pairs = list_days(first?).into_iter().zip(list_days(last?));
-    let (first, last) = (pairs.filter(|(x, y)| !x.is_empty() && !y.is_empty()))
-        .min_by_key(|(x, _)| x.last.abs_diff(x.first))?;
-    Some(last.last.abs_diff(first.first) + 1)
+/// Returns the days of evenly spaced numbered segments, the newest first.
+fn sample_segments(state: &State, table: TableId) -> Vec<SegmentDays> {
+    let first = (state.list_index_runs(table).first()).map_or(0, |run| run.start);
+    let numbers = first..state.count_numbered_segments(table);
+    let step = numbers.len().div_ceil(SAMPLED_SEGMENT_COUNT).max(1);
+    let units = (numbers.rev().step_by(step)).filter_map(|x| state.get_numbered_segment(table, x));
+    Vec::from_iter(units.map(|unit| (unit.days, unit.column_days.clone())))
+}
+
+/// Returns the queries that stand for the traffic of `table` until it has some.
+fn compile_initial_queries(state: &State, table: &Table) -> Vec<CompiledQuery> {
+    let mut policies = Vec::new();
+    for (_, grant) in state.list_grants(table.id) {
+        let policy = match grant {
+            Grant::Select => None,
+            Grant::Aggregate(terms) => Some(terms.policy),
+            Grant::Insert | Grant::Delete | Grant::Update => continue,
+        };
+        if policies.len() < MAX_INITIAL_GRANT_COUNT && !policies.contains(&policy) {
+            policies.push(policy);
+        }
+    }
+    let plans =
+        (policies.iter()).flat_map(|x| list_initial_plans(&table.definition.schema, x.as_ref()));
+    Vec::from_iter(plans.filter_map(|plan| CompiledQuery::new(state.genesis(), table, &plan).ok()))
 }
 
 impl Materializer {
@@ -82,22 +99,37 @@ impl Materializer {
                         .map(|(index, start)| (start + index * 7 % step) as u32)
                         .collect(),
                 );
-                let (layout, mut vectors) = (Layout::new(schema), Vec::new());
-                for (column, own) in schema.columns().iter().zip(layout.columns()) {
-                    for vector in own.list_vectors() {
-                        vectors.push(
-                            match column.role == Role::Identifier
-                                || matches!(own.encoding, Encoding::Text(_))
-                            {
-                                true => IntVector::U8(Vec::new()),
-                                false => reader.gather_vector(vector, &[&rows]).ok()?.remove(0),
-                            },
+                let (layout, mut vectors) = (Layout::new(schema), BTreeMap::new());
+                for column in RowSample::list_columns(schema) {
+                    for vector in layout.get_column(column)?.list_vectors() {
+                        vectors.insert(
+                            vector,
+                            reader.gather_vector(vector, &[&rows]).ok()?.remove(0),
                         );
                     }
                 }
-                Some(RowSample::new(layout, vectors, segment.row_count.into()))
+                let row_count = (segment.row_count as usize).div_ceil(step);
+                Some(RowSample::new(schema, row_count, |column, row| {
+                    (layout.get_column(column)?).read_row(|x| vectors[&x].as_slice(), row)
+                }))
             },
         )
+    }
+
+    /// Returns what a selection needs to know of `query`, unless it needs no automatic view.
+    pub(super) fn observe_query(
+        &self,
+        state: &State,
+        buyer: Identity,
+        query: &CompiledQuery,
+        sample: &RowSample,
+    ) -> Option<ObservedQuery> {
+        let views = self.list_views(state, query.table());
+        let observer = Observer {
+            sample,
+            layouts: views.iter().map(|view| &view.layout).collect(),
+        };
+        observer.observe_query(buyer, query, &sample_segments(state, query.table().id))
     }
 
     /// Returns `None` if the views should stay as they are. It takes up to a few seconds.
@@ -110,71 +142,73 @@ impl Materializer {
         expires_at_height: u64,
     ) -> Option<ViewSelection> {
         let (table, geometry) = (state.get_table(table)?, state.genesis().geometry());
-        let (runs, views) = (
-            state.list_index_runs(table.id),
-            state.list_automatic_views(table.id),
+        let (schema, segments) = (&table.definition.schema, sample_segments(state, table.id));
+        let (mut views, sample) = (
+            state.list_views(table.id),
+            self.read_sample(&table, sample_segment)?,
         );
-        let segment_rows = geometry.row_capacity(Level::Segment);
-        let row_count = runs
-            .iter()
-            .map(|run| u64::from(run.count_segments()) * segment_rows as u64)
-            .sum();
-        let percent = state.get_replication(table.id).automatic_views_percent;
-        let profile = TableProfile {
-            geometry,
-            schema: &table.definition.schema,
-            sample: &*self.read_sample(&table, sample_segment)?,
-            row_count,
-            run_count: runs.len() as u32,
-            day_count: count_days(state, table.id, runs).unwrap_or(1),
-            signer_count: state.membership().append_quorum(),
-            max_run_groups: segment_rows,
-            max_view_count: MAX_AUTOMATIC_VIEWS,
-            budget_values: row_count / 100
-                * u64::from(table.head.vector_count)
-                * u64::from(percent),
-        };
-        let max_faulty_count = state.membership().max_faulty_clusters();
-        let buyers = reports
-            .iter()
-            .flat_map(|report| &report.queries)
-            .map(|query| query.buyer);
-        let mut funded_buyers = BTreeSet::from_iter(buyers);
-        funded_buyers.retain(|buyer| state.is_funded_buyer(table.id, *buyer));
-        let traffic = Traffic::new(profile.schema, reports, max_faulty_count, |x| {
-            funded_buyers.contains(&x)
-        });
-        let existing = Vec::from_iter(views.iter().map(|view| {
-            let all = state.list_generations(table.id, view.id);
-            let largest = all
+        views.sort_by_key(|view| view.id);
+        let layouts = Vec::from_iter(
+            views
                 .iter()
-                .filter(|own| !all.iter().any(|x| x.id.replaces_generation(own.id)));
-            ExistingView {
-                plan: &view.definition.plan,
-                row_count: largest
-                    .map(|x| u64::from(x.page_count) << geometry.page_bits)
-                    .sum(),
-                is_derived: is_derived(runs, all),
-            }
-        }));
-        let change = select_views(&profile, &traffic, &existing);
+                .map(|x| ViewLayout::new(geometry, schema, &x.definition)),
+        );
+        let stored_views = views.iter().zip(&layouts).filter_map(|(view, layout)| {
+            Some(StoredView {
+                view,
+                layout: layout.as_ref().ok()?,
+                generations: state.list_generations(table.id, view.id),
+                segment_page_count: sample_segment
+                    .find_attestation(view.id)
+                    .map_or(0, |x| x.page_count),
+            })
+        });
+        let max_faulty_count = state.membership().max_faulty_clusters();
+        let current = TableState {
+            geometry,
+            schema,
+            max_faulty_count,
+            budget_percent: state.get_replication(table.id).automatic_views_percent,
+            segment_count: state.count_numbered_segments(table.id),
+            runs: state.list_index_runs(table.id),
+            outer_segments: [segments.last()?, segments.first()?],
+            views: stored_views.collect(),
+        };
+        let queries = reports.iter().flat_map(|report| &report.queries);
+        let mut funded_buyers = BTreeSet::from_iter(queries.map(|query| query.buyer));
+        funded_buyers.retain(|buyer| state.is_funded_buyer(table.id, *buyer));
+        let traffic =
+            Traffic::from_reports(reports, max_faulty_count, |x| funded_buyers.contains(&x));
+        let profile = current.build_profile(&sample);
+        let mut change = select_views(&profile, &traffic);
+        if change.is_empty()
+            && profile.views.is_empty()
+            && needs_initial_views(state, table.id)
+            && traffic.get_duration_s() >= INITIAL_VIEW_DELAY_S
+            && !traffic.justifies_removal(0)
+        {
+            let (queries, owner) = (
+                compile_initial_queries(state, &table),
+                table.definition.get_owner(),
+            );
+            let observed = queries
+                .iter()
+                .filter_map(|x| self.observe_query(state, owner, x, &sample));
+            change = select_views(&profile, &Traffic::from_grants(&Vec::from_iter(observed)));
+        }
         tracing::debug!(
             table = %table.id,
-            run_count = runs.len(),
             query_count = reports.iter().map(|report| report.queries.len()).sum::<usize>(),
             added_count = change.added.len(),
             removed_count = change.removed.len(),
             "computed a selection of automatic views"
         );
-        (change != ViewChange::default()).then(|| ViewSelection {
+        let existing = current.list_views(ViewKind::Automatic);
+        (!change.is_empty()).then(|| ViewSelection {
             table: table.id,
             expires_at_height,
-            expected_views: views.iter().map(|view| view.id).collect(),
-            removed_views: change
-                .removed
-                .iter()
-                .map(|index| views[*index].id)
-                .collect(),
+            expected_views: (state.list_automatic_views(table.id).iter().map(|x| x.id)).collect(),
+            removed_views: (change.removed.iter().map(|x| existing[*x].view.id)).collect(),
             added_plans: change.added,
         })
     }

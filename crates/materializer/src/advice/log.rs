@@ -9,25 +9,20 @@ use std::{
 
 use parking_lot::Mutex;
 use rayon::ThreadPool;
-use tallyhouse_advisor::{ObservedQuery, RowSample, TrafficReport, ViewSupport, Window};
-use tallyhouse_circuit::split::PartId;
-use tallyhouse_ledger::State;
-use tallyhouse_ledger_types::{StateReader, TableId};
-use tallyhouse_plan::{QueryPlan, ViewDefinition};
+use tallyhouse_advisor::{ObservedQuery, RowSample, TrafficReport};
+use tallyhouse_ledger_types::{PARTITION_FANOUT, StateReader, TableId};
 use tallyhouse_primitives::{Digest, Identity, codec};
 use tallyhouse_runtime::{ThreadPriority, configure_thread_pool};
 use tallyhouse_verifier::CompiledQuery;
-use tallyhouse_views::ViewLayout;
 use tokio::sync::Semaphore;
 
 use super::agreement::MAX_REPORT_BYTES;
-use crate::{Materializer, PreparedView};
+use crate::Materializer;
 
 /// A plan that is repeated within this time is mostly answered from cached pieces.
 const CACHE_LIFETIME: Duration = Duration::from_secs(3_600);
 /// Further queries are not recorded while this many are being described.
 const MAX_PENDING_QUERIES: usize = 4;
-const WINDOW_SAMPLE_SEGMENTS: u32 = 512;
 
 pub(crate) struct TrafficLogs {
     tables: Mutex<HashMap<TableId, TableLog>>,
@@ -72,6 +67,10 @@ impl TrafficLogs {
         }))
     }
 
+    pub(super) fn add_table(&self, table: TableId) {
+        self.edit_log(table, |_| {});
+    }
+
     /// Returns the tables that remain.
     pub(super) fn retain_tables(&self, is_needed: impl Fn(TableId) -> bool) -> Vec<TableId> {
         let mut tables = self.tables.lock();
@@ -109,31 +108,6 @@ impl TrafficLogs {
     }
 }
 
-fn find_window(state: &State, query: &CompiledQuery) -> Window {
-    let table = query.table().id;
-    let (first, end) = (
-        state
-            .list_index_runs(table)
-            .first()
-            .map_or(0, |run| run.start),
-        state.count_numbered_segments(table),
-    );
-    let step = (end - first).div_ceil(WINDOW_SAMPLE_SEGMENTS).max(1);
-    let units = (first..end)
-        .rev()
-        .step_by(step as usize)
-        .filter_map(|x| state.get_numbered_segment(table, x));
-    Window::from_segments(&Vec::from_iter(units.map(|unit| {
-        let (filter, days) = (
-            query.filter(),
-            query.list_column_days(unit.days, &unit.column_days),
-        );
-        let list_decided = || filter.describe_unit(&days).outcomes.into_keys();
-        (filter.selects_unit(&days))
-            .then(|| list_decided().filter(|x| days.contains_key(x)).collect())
-    })))
-}
-
 impl Materializer {
     /// Records, in the background, a query that this node coordinates. `plan_id` identifies its pieces.
     pub fn record_query(self: &Arc<Self>, buyer: Identity, plan_id: Digest, query: &CompiledQuery) {
@@ -146,6 +120,7 @@ impl Materializer {
                 .any(|(id, time, _)| *id == plan_id && time.elapsed() < CACHE_LIFETIME)
         };
         if state.get_replication(table).automatic_views_percent == 0
+            || state.count_numbered_segments(table) < PARTITION_FANOUT
             || self.traffic.edit_log(table, is_cached)
         {
             return;
@@ -156,7 +131,9 @@ impl Materializer {
         let (service, query) = (self.clone(), query.clone());
         tokio::task::spawn_blocking(move || {
             if state.is_funded_buyer(table, buyer)
-                && let Some(observed) = service.observe_query(&state, buyer, &query)
+                && let Some(segment) = service.choose_sample_segment(&state, table)
+                && let Some(sample) = service.read_sample(query.table(), &segment)
+                && let Some(observed) = service.observe_query(&state, buyer, &query, &sample)
             {
                 service.traffic.edit_log(table, |log| {
                     log.queries.push_back((plan_id, Instant::now(), observed));
@@ -167,58 +144,5 @@ impl Materializer {
             }
             drop(permit);
         });
-    }
-
-    fn observe_query(
-        &self,
-        state: &State,
-        buyer: Identity,
-        query: &CompiledQuery,
-    ) -> Option<ObservedQuery> {
-        let (table, circuit) = (query.table(), query.circuit());
-        let sample = self.read_sample(table, &*self.choose_sample_segment(state, table.id)?)?;
-        let views = self.list_views(state, table);
-        let indexes = views
-            .iter()
-            .filter(|view| view.layout.get_rollup().is_none());
-        let indexes =
-            indexes.map(|view| Vec::from_iter(view.layout.get_keys().iter().map(|x| x.column)));
-        let support = LayoutSupport {
-            query,
-            views: &views,
-        };
-        let (window, indexes) = (find_window(state, query), Vec::from_iter(indexes));
-        ObservedQuery::new(buyer, circuit, &window, (&indexes, &support), &sample)
-    }
-}
-
-/// The verifier's own check decides which views answer a query or one of its parts.
-struct LayoutSupport<'a> {
-    query: &'a CompiledQuery,
-    views: &'a [Arc<PreparedView>],
-}
-
-impl ViewSupport for LayoutSupport<'_> {
-    fn has_declared_view(&self, part: &PartId) -> bool {
-        let mut declared =
-            (self.views.iter()).filter(|x| !x.is_automatic() && x.layout.get_rollup().is_some());
-        self.query
-            .derive_part(part.clone().into())
-            .is_ok_and(|part| {
-                declared.any(|view| part.check_layout(&view.layout) == Some(Vec::new()))
-            })
-    }
-
-    fn accepts_view(&self, part: Option<&PartId>, view: QueryPlan) -> bool {
-        let (circuit, definition) = (
-            self.query.circuit(),
-            ViewDefinition::for_automatic_view(view),
-        );
-        let query = match part {
-            Some(id) => self.query.derive_part(id.clone().into()).ok(),
-            None => Some(self.query.clone()),
-        };
-        let layout = ViewLayout::new(circuit.geometry, &circuit.schema, &definition).ok();
-        (query.zip(layout)).is_some_and(|(query, layout)| query.check_layout(&layout).is_some())
     }
 }

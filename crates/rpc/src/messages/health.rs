@@ -24,6 +24,22 @@ impl Rpc for GetStorageHealth {
     type Response = StorageHealth;
 }
 
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GetViewHealth;
+
+/// Covers the indexes and views of all tables.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewHealth {
+    pub stored_bytes: u64,
+    /// The views of units, and the generations, that the node still has to derive.
+    pub backlog_count: u64,
+}
+
+impl Rpc for GetViewHealth {
+    const METHOD: &'static str = "/tallyhouse.v1.Health/GetViewHealth";
+    type Response = ViewHealth;
+}
+
 /// Asks for the workers that a coordinator avoids, after an invalid proof or repeated failures.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ListAvoidedWorkers;
