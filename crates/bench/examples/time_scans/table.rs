@@ -12,6 +12,7 @@ use tallyhouse_bench::{
 };
 use tallyhouse_plan::{QueryPlan, ViewDefinition};
 use tallyhouse_primitives::{Geometry, Level};
+use tallyhouse_row_noise::perturb_rows;
 use tallyhouse_schema::EncodedRows;
 use tallyhouse_sql::{Catalog, Statement, TableInfo, TableName, parse_statement};
 use tallyhouse_testkit::{ReferenceDatabase, SqlSystem, User};
@@ -46,7 +47,7 @@ impl Table {
         };
         let first_rows = Vec::from_iter((0..rows.row_count()).filter(has_new_value));
         let mut database = ReferenceDatabase::default();
-        let terms = format_grant_terms(table, 0, Grants::Exact);
+        let terms = format_grant_terms(table, 0, Grants::Noise);
         for sql in [
             format!("CREATE TABLE {} {}", table.name, table.definition),
             format!("GRANT AGGREGATE ON {} TO PUBLIC {terms}", table.name),
@@ -61,7 +62,9 @@ impl Table {
         let info = block_on(database.get_catalog(User::Owner).get_table(&name))?;
         let capacity = Geometry::DEFAULT.row_capacity(Level::Segment);
         let encode_segment = |start: usize| {
-            to_batch(Vec::from_iter(start..row_count.min(start + capacity)))
+            let indexes = start..row_count.min(start + capacity);
+            let seeds = Vec::from_iter(indexes.clone().map(|index| index as i64));
+            perturb_rows(&info.schema, to_batch(indexes.collect()), &seeds)?
                 .encode(&info.schema, &info.dictionaries)
         };
         let starts = (0..row_count).into_par_iter().step_by(capacity);
