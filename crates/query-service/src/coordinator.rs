@@ -37,6 +37,10 @@ use tallyhouse_rpc::{
 };
 use tallyhouse_verifier::{MAX_KNOWN_STEPS, encode_answer};
 
+#[cfg(test)]
+pub(crate) use self::partition::{
+    PieceCosts, choose_piece_rows, cut_pieces, tests::build_part as build_test_part,
+};
 pub(crate) use self::{
     assembly::ProvedAnswer,
     extremes::ExtremeSelection,

@@ -34,7 +34,7 @@ mod timeline;
 mod watched;
 mod weight;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -51,6 +51,7 @@ use self::{
     executor::{Executor, Gate, PoolKind},
     intake::Intake,
     load::{LoadReport, PlacementHints},
+    messages::{GetJobProgress, JobProgress},
     metrics::Metrics,
     missing_copies::MissingCopies,
     peer_loads::PeerLoads,
@@ -65,6 +66,7 @@ pub(crate) use self::{
         JOB_TIMEOUT, Job, JobDescription, JobError, JobService, compute_hedge_delay, join_jobs,
         register_job,
     },
+    load::MIN_SPEEDUP,
     teams::{JobGroup, TeamChoice},
 };
 
@@ -74,8 +76,6 @@ const MIN_SCAN_SECONDS: f64 = 1.0;
 const MAX_RESIDENT_PERCENT: u64 = 78;
 /// Each job costs about 30 ms to open, check and merge, which is a tenth of this.
 const MIN_JOB_LIMIT: Duration = Duration::from_millis(300);
-/// The CPU time of the coordinator and the client for each job, which more workers do not shorten.
-const SERIAL_SECONDS_PER_JOB: f64 = 0.015;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum TaskKind {
@@ -114,6 +114,8 @@ pub struct Scheduler {
     max_faulty_clusters: usize,
     stall_timeouts: StallTimeouts,
     peer_loads: Mutex<PeerLoads>,
+    /// When each node last began to miss the probes of its load.
+    missed_probes: Mutex<HashMap<NodeId, Instant>>,
     missing_copies: MissingCopies,
     failed_teams: FailedTeams,
     waiter_counts: WaiterCounts,
@@ -138,17 +140,6 @@ impl JobCost {
         cpu_time: Duration::from_millis(2),
         memory_bytes: 1 << 20,
     };
-}
-
-/// Returns the CPU time of one job of a query whose holders have `thread_count` threads in total.
-fn compute_job_time(query_cpu_time: Duration, thread_count: usize) -> Duration {
-    // Jobs use cores better than the threads of one job do.
-    let max_job_count = (thread_count * 3).div_ceil(4) as u32;
-    // This minimizes the time of one job plus the serial time of all.
-    let optimal_seconds = (query_cpu_time.as_secs_f64() * SERIAL_SECONDS_PER_JOB).sqrt();
-    MIN_JOB_LIMIT
-        .max(query_cpu_time / max_job_count)
-        .max(Duration::from_secs_f64(optimal_seconds))
 }
 
 fn require_node(peer: Option<NodeId>) -> Result<NodeId, RpcError> {
@@ -179,6 +170,7 @@ impl Scheduler {
             max_faulty_clusters,
             stall_timeouts: StallTimeouts::new(),
             peer_loads: PeerLoads::new(thread_count).into(),
+            missed_probes: Mutex::default(),
             missing_copies: MissingCopies::new(),
             failed_teams: FailedTeams::default(),
             waiter_counts: WaiterCounts::new(),
@@ -207,32 +199,28 @@ impl Scheduler {
             (scheduler.waiter_counts).apply_update(require_node(peer)?, update);
             Ok(())
         });
+        router.register_method(
+            self,
+            async |scheduler: Arc<Self>, _, GetJobProgress(key)| {
+                let task = scheduler.queue.lock().find_job_task(key);
+                Ok(JobProgress {
+                    cpu_ms: task.map(|task| task.read_cpu_time().as_millis() as u32),
+                    load: scheduler.report_load(),
+                })
+            },
+        );
     }
 
-    /// Returns the largest job into which a query of `query_cpu_time` should be cut, if
-    /// `holder_count` nodes hold its rows. Other nodes are assumed to have this node's memory.
+    /// Returns the most memory of a job, and the CPU time of the jobs with which a query of
+    /// `query_cpu_time` would use all `holder_count` nodes that hold its rows.
+    /// Other nodes are assumed to have this node's memory.
     pub fn get_job_limit(&self, query_cpu_time: Duration, holder_count: usize) -> JobCost {
-        let thread_count = holder_count.max(1) * self.thread_count;
+        // Jobs use cores better than the threads of one job do.
+        let max_job_count = (3 * holder_count.max(1) * self.thread_count).div_ceil(4) as u32;
         JobCost {
-            cpu_time: compute_job_time(query_cpu_time, thread_count),
+            cpu_time: MIN_JOB_LIMIT.max(query_cpu_time / max_job_count),
             memory_bytes: get_max_task_bytes(self.memory.get_limit(Consumer::Proving)),
         }
-    }
-
-    /// As [`Self::get_job_limit`], at the measured speed of `holders`. Both `estimate` and the result
-    /// are times on a processor with the time factor `assumed_factor`.
-    pub fn get_piece_limit(
-        &self,
-        estimate: Duration,
-        assumed_factor: f64,
-        holders: &BTreeSet<NodeId>,
-    ) -> JobCost {
-        let ratio = self.get_median_time_factor(holders.iter().copied()) / assumed_factor;
-        // Coordinators share pieces only if they cut them alike, whatever the noise in their figures.
-        let ratio = ratio.max(1.0).log2().floor().exp2();
-        let mut limit = self.get_job_limit(estimate.mul_f64(ratio), holders.len());
-        limit.cpu_time = limit.cpu_time.div_f64(ratio);
-        limit
     }
 
     fn check_memory(&self, cost: JobCost) -> Result<(), RpcError> {
@@ -253,7 +241,8 @@ impl Scheduler {
     /// Returns the node that stands for this one and its siblings.
     fn get_own_machine(&self) -> NodeId {
         let queue = self.queue.lock();
-        let index = (queue.siblings.list_indexes()).fold(self.node.index, u16::min);
+        let indexes = (queue.siblings.list_indexes()).filter(|_| queue.has_contended_cores());
+        let index = indexes.fold(self.node.index, u16::min);
         NodeId { index, ..self.node }
     }
 
@@ -333,6 +322,7 @@ impl Scheduler {
         let cpu_seconds = self.costs.predict_seconds(class, cost.cpu_time);
         let spec = TaskSpec {
             group: (ticket.id, kind),
+            job_key: jobs::find_job_key(kind),
             accounts: ticket.accounts,
             arrival: ticket.arrival,
             weight,
@@ -405,24 +395,5 @@ impl Drop for TaskEntry {
 impl Drop for CancellationGuard {
     fn drop(&mut self) {
         self.0.cancel_task();
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_job_count_is_bounded_by_threads_and_by_serial_time() {
-        for (seconds, thread_count, expected_count) in [
-            (3, 1_200, 10.0),
-            (54, 40, 30.0),
-            (54, 1_200, 60.0),
-            (150, 1_200, 100.0),
-        ] {
-            let cpu_time = Duration::from_secs(seconds);
-            let job_time = compute_job_time(cpu_time, thread_count);
-            assert_eq!(cpu_time.div_duration_f64(job_time).round(), expected_count);
-        }
     }
 }

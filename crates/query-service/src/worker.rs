@@ -101,7 +101,7 @@ impl QueryService {
             // This node has checked the equations of its own pieces, and its merges read no file.
             _ if worker == self.node => None,
             // A known forger could otherwise win the race for each replacement of its piece.
-            Some(cache_key) if !self.scheduler.failover.is_forger(worker) => {
+            Some(cache_key) if !self.scheduler.failover.has_forger(worker.cluster) => {
                 check_secret_form(self.prover_key.geometry(), &verified, &proved.secret)?;
                 Some(DeferredCheck::new(worker, cache_key, batch))
             }

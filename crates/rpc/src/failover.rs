@@ -21,7 +21,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
-use tallyhouse_primitives::NodeId;
+use tallyhouse_primitives::{ClusterId, NodeId};
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, timeout},
@@ -79,6 +79,8 @@ pub trait AttemptError: From<RpcError> {
 pub struct Failover {
     max_faulty_clusters: usize,
     peers: Mutex<HashMap<NodeId, Peer>>,
+    /// The end of the penalty of each cluster in which a node has forged a reply.
+    forging_clusters: Mutex<HashMap<ClusterId, Instant>>,
     probe_pool: Option<Pool>,
     hedge_budget: HedgeBudget,
     penalty_added: Notify,
@@ -113,6 +115,7 @@ impl Failover {
         Self {
             max_faulty_clusters,
             peers: Mutex::default(),
+            forging_clusters: Mutex::default(),
             probe_pool: None,
             max_download_time: downloads::MAX_DURATION,
             hedge_budget: HedgeBudget::new(),
@@ -195,6 +198,14 @@ impl Failover {
         }
     }
 
+    /// Returns whether `node` has answered nothing since `time`. If so it is probed, at most once a second.
+    pub fn is_silent_since(&self, node: NodeId, time: Instant) -> bool {
+        let pool = (self.probe_pool.as_ref()).filter(|pool| !pool.has_responded_since(node, time));
+        let last_second = Instant::now().checked_sub(Duration::from_secs(1));
+        pool.inspect(|pool| self.send_probe(pool, node, last_second.unwrap_or(time)))
+            .is_some()
+    }
+
     /// Probes `node`, unless another call has done so after `time`.
     fn send_probe(&self, pool: &Pool, node: NodeId, time: Instant) {
         self.access_peer(node, |peer| {
@@ -219,7 +230,7 @@ impl Failover {
         hedge_delay: Duration,
         attempt: impl Fn(NodeId) -> F,
     ) -> Result<T, Vec<E>> {
-        (self.call_hedged_or(nodes, hedge_delay, attempt, None::<Pending<_>>, |_, _| {
+        (self.call_hedged_or(nodes, hedge_delay, attempt, None::<Pending<_>>, |_| {
             pending()
         }))
         .await
@@ -227,7 +238,7 @@ impl Failover {
 
     /// As [`Self::call_hedged`], with one more attempt after those on the nodes without a penalty.
     /// An attempt is also hedged, for free, once `find_free_hedge` returns. That is given the untried
-    /// nodes, with `None` for `alternative`, and the current delay. It returns the index of one of them.
+    /// nodes, with `None` for `alternative`. It returns the index of one of them.
     pub async fn call_hedged_or<
         T,
         E: AttemptError,
@@ -239,13 +250,13 @@ impl Failover {
         mut hedge_delay: Duration,
         attempt: impl Fn(NodeId) -> F,
         mut alternative: Option<impl Future<Output = Result<T, E>>>,
-        find_free_hedge: impl Fn(Vec<Option<NodeId>>, Duration) -> S,
+        find_free_hedge: impl Fn(Vec<Option<NodeId>>) -> S,
     ) -> Result<T, Vec<E>> {
         let max_hedge_delay = MAX_DELAY_FACTOR * hedge_delay;
         // `None` stands for the alternative.
         let mut targets = Vec::from_iter(nodes.into_iter().map(Some));
         targets.extend(alternative.is_some().then_some(None));
-        targets.sort_by_cached_key(|node| self.access_peer((*node)?, |x| x.get_penalty_end()));
+        targets.sort_by_cached_key(|node| self.find_penalty_end((*node)?));
         self.hedge_budget.record_call();
         let (mut attempts, mut outcomes) = (FuturesUnordered::new(), Outcomes::default());
         let (mut downloads, mut starts_next) = (Downloads::default(), true);
@@ -276,7 +287,7 @@ impl Failover {
             let may_be_late = outcomes.count_working_clusters() <= self.max_faulty_clusters;
             let hedge = async {
                 let node = targets[latest_index];
-                let free_hedge = find_free_hedge(targets[started_count..].to_vec(), hedge_delay);
+                let free_hedge = find_free_hedge(targets[started_count..].to_vec());
                 let lateness = self.wait_for_lateness(node, hedge_delay);
                 let cause = tokio::select! {
                     biased;

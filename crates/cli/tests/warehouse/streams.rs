@@ -380,11 +380,12 @@ async fn a_piece_that_fails_its_deferred_check_is_replaced_and_not_cached() {
         (Misbehavior::FalseOpening, "equation is false"),
         (Misbehavior::FalseSecret, "does not open the commitments"),
     ];
+    // After one forgery, a coordinator sends no piece to that cluster.
     let liars = Vec::from_iter(
         nodes
             .iter()
             .copied()
-            .filter(|x| *x != coordinator)
+            .filter(|x| x.index == 0 && x.cluster != coordinator.cluster)
             .take(modes.len()),
     );
     for (&liar, (mode, reason)) in liars.iter().zip(modes) {

@@ -8,10 +8,65 @@ use std::{
 
 use tallyhouse_primitives::{Digest, NodeId};
 
-use crate::units::PieceUnits;
+use crate::{scheduler::MIN_SPEEDUP, units::PieceUnits};
 
 /// A query with fewer pieces gains more from those that its coordinator proves itself.
 const MIN_COMMON_PIECES: usize = 8;
+/// The time for each piece that more workers do not shorten: its checks by the coordinator and the client,
+/// and the transfer of about 50 KB.
+const SERIAL_SECONDS_PER_PIECE: f64 = 0.01;
+
+/// What the size of a query's pieces is chosen from.
+pub struct PieceCosts {
+    /// The CPU time of a piece for each of its rows.
+    pub row_seconds: f64,
+    /// The time in which the coordinator receives and merges the groups of one piece.
+    pub merge_seconds: f64,
+}
+
+/// Returns the limit on the rows of a piece with which `parts` give the earliest answer. It is
+/// `min_row_count` times a power of two, and `fits_memory` holds for it unless it is the least.
+///
+/// Units are indivisible and have few holders, so a higher limit can save many pieces or none. The result
+/// depends on no measurement, since coordinators share pieces only if they cut them alike.
+pub fn choose_piece_rows(
+    parts: &[PieceUnits],
+    costs: &PieceCosts,
+    min_row_count: u64,
+    affinity: Digest,
+    fits_memory: impl Fn(u64) -> bool,
+) -> u64 {
+    let holder_count = BTreeSet::from_iter(parts.iter().flat_map(|x| &x.holders)).len();
+    let row_count: u64 = parts.iter().map(|part| part.row_count).sum();
+    // Returns the time of the largest piece, and the serial time of all.
+    let estimate_seconds = |max_row_count| {
+        let pieces = partition_units(parts.to_vec(), max_row_count, |x| {
+            Some(rank_node(affinity, x))
+        });
+        let largest_row_count = pieces.iter().map(|x| x.row_count).max().unwrap_or(0);
+        // A piece gets all threads of a node only if few others need them.
+        let speedup = (holder_count as f64 / pieces.len() as f64).clamp(1.0, MIN_SPEEDUP);
+        (
+            largest_row_count as f64 * costs.row_seconds / speedup,
+            pieces.len() as f64 * (SERIAL_SECONDS_PER_PIECE + costs.merge_seconds),
+        )
+    };
+    let (mut best_seconds, mut best_row_count) = (f64::INFINITY, min_row_count);
+    let limits = std::iter::successors(Some(min_row_count), |x| (*x < row_count).then(|| 2 * x));
+    for limit in limits.take_while(|_| min_row_count < row_count) {
+        let (piece_seconds, serial_seconds) = estimate_seconds(limit);
+        let seconds = piece_seconds + serial_seconds;
+        if piece_seconds >= best_seconds {
+            break;
+        } else if seconds < best_seconds {
+            if limit > min_row_count && !fits_memory(limit) {
+                break;
+            }
+            (best_seconds, best_row_count) = (seconds, limit);
+        }
+    }
+    best_row_count
+}
 
 /// Orders nodes differently for each `affinity`, and equally on all coordinators.
 pub fn rank_node(affinity: Digest, node: NodeId) -> Digest {
@@ -108,7 +163,7 @@ fn take_parts(
 }
 
 #[cfg(test)]
-pub(super) mod tests {
+pub(crate) mod tests {
     use tallyhouse_ledger_types::{LaneId, Unit, UnitId};
     use tallyhouse_primitives::{ClusterId, Level};
     use tallyhouse_schema::DayRange;

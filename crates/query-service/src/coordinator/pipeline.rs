@@ -1,24 +1,31 @@
 //! The stages that a piece passes at once: it goes to the client, into a batch of checks, and into the
 //! final step. See `journal/streamed-answers.md`.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::{
-    FutureExt, StreamExt, TryStreamExt,
+    FutureExt, Stream, StreamExt, TryStreamExt,
     channel::{mpsc, oneshot},
     future::{BoxFuture, Either, ready, select, try_join, try_join_all},
+    stream::unfold,
 };
 use tallyhouse_rpc::RpcError;
+use tokio::time::{Instant, timeout_at};
 
 use super::{
     final_step::ProvedStep,
     history::Subtree,
-    tree::{MAX_FAN_IN, TreeProver},
+    tree::{TreeProver, needs_merges},
 };
 use crate::{scheduler::join_jobs, units::PieceUnits, worker::PieceTask};
 
-/// A larger batch would save little more, and leave other threads idle.
-const MAX_BATCH_PIECES: usize = 8;
+/// A batch of checks has the fixed cost of about eight pieces. A larger one would save little more, and
+/// leave other threads idle.
+const MAX_BATCH_PIECES: usize = 16;
+/// The same for the partial results of a batch, whose check takes about 30 ms at this size.
+const MAX_BATCH_BYTES: usize = 256 << 10;
+/// The longest that a piece waits for others. Until its check it is in no cache, and may be forged.
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(400);
 
 /// The result of [`TreeProver::prove_final_step`], which has started.
 type EarlyStep<'a> = BoxFuture<'a, Result<(Vec<Subtree>, ProvedStep), RpcError>>;
@@ -26,6 +33,24 @@ type EarlyStep<'a> = BoxFuture<'a, Result<(Vec<Subtree>, ProvedStep), RpcError>>
 struct ConfirmedPieces {
     leaves: Vec<Subtree>,
     has_replacements: bool,
+}
+
+/// Divides `arrivals` into batches. `count_bytes` returns the size of an item.
+fn collect_batches<T: Send>(
+    arrivals: mpsc::UnboundedReceiver<T>,
+    count_bytes: fn(&T) -> usize,
+) -> impl Stream<Item = Vec<T>> + Send {
+    unfold(arrivals, move |mut arrivals| async move {
+        let mut batch = vec![arrivals.next().await?];
+        let deadline = Instant::now() + MAX_BATCH_DELAY;
+        while batch.len() < MAX_BATCH_PIECES
+            && batch.iter().map(count_bytes).sum::<usize>() < MAX_BATCH_BYTES
+            && let Ok(Some(item)) = timeout_at(deadline, arrivals.next()).await
+        {
+            batch.push(item);
+        }
+        Some((batch, arrivals))
+    })
 }
 
 impl TreeProver {
@@ -47,7 +72,7 @@ impl TreeProver {
         );
         let early_step = async move {
             let roots = [reused.await?, arrival.await.map_err(RpcError::internal)?].concat();
-            if roots.len() > MAX_FAN_IN {
+            if needs_merges(&roots) {
                 return std::future::pending().await;
             }
             (self.prove_final_step(roots, scan, confirmation.shared())).await
@@ -60,7 +85,7 @@ impl TreeProver {
         let (mut roots, pieces) = inputs?;
         roots.extend(pieces.leaves);
         _ = confirmation_sender.send(());
-        let is_valid = !pieces.has_replacements && roots.len() <= MAX_FAN_IN;
+        let is_valid = !pieces.has_replacements && !needs_merges(&roots);
         Ok((roots, is_valid.then_some(early_step)))
     }
 
@@ -90,11 +115,13 @@ impl TreeProver {
             report_arrival(&leaves);
             Ok(leaves)
         };
-        // A batch has the pieces that arrived while all threads were busy.
-        let confirm_all = (arrivals.ready_chunks(MAX_BATCH_PIECES))
-            .map(|leaves| self.confirm_batch(leaves))
-            .buffer_unordered(rayon::current_num_threads())
-            .try_concat();
+        // The last batch is checked beside the final step.
+        let confirm_all = collect_batches(arrivals, |x: &Subtree| {
+            x.checked.proved.secret.count_bytes()
+        })
+        .map(|leaves| self.confirm_batch(leaves))
+        .buffer_unordered(rayon::current_num_threads())
+        .try_concat();
         let (mut leaves, replacements) = try_join(receive_all, confirm_all).await?;
         let has_replacements = !replacements.is_empty();
         leaves.retain(|leaf| leaf.checked.is_confirmed());
@@ -133,5 +160,29 @@ impl TreeProver {
         Ok(try_join_all(forged.into_iter().map(replace_leaf))
             .await?
             .concat())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_batch_ends_when_it_is_full_or_old_or_the_last() {
+        let (sender, arrivals) = mpsc::unbounded();
+        let send_pieces = async move {
+            let small_sizes = [1; MAX_BATCH_PIECES + 2];
+            for byte_count in small_sizes.into_iter().chain([MAX_BATCH_BYTES, 1]) {
+                sleep(Duration::from_millis(5)).await;
+                sender.unbounded_send(byte_count).unwrap();
+            }
+            sleep(2 * MAX_BATCH_DELAY).await;
+            sender.unbounded_send(1).unwrap();
+        };
+        let lengths = collect_batches(arrivals, |x| *x).map(|batch| batch.len());
+        let (lengths, ()) = tokio::join!(lengths.collect::<Vec<_>>(), send_pieces);
+        assert_eq!(lengths, [MAX_BATCH_PIECES, 3, 1, 1]);
     }
 }

@@ -6,13 +6,13 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tallyhouse_circuit::MergeStatement;
 use tallyhouse_ledger_types::Unit;
 use tallyhouse_primitives::Level;
-use tallyhouse_prover::{estimate_fixed_time, get_assumed_time_factor};
+use tallyhouse_prover::estimate_fixed_time;
 use tallyhouse_query_prover::{FinalStatementExt, PieceStatementExt};
 use tallyhouse_rpc::RpcError;
 
 use super::{
     history::{PlanHistory, Subtree},
-    partition::{cut_pieces, rank_node},
+    partition::{PieceCosts, choose_piece_rows, cut_pieces, rank_node},
     tail::{count_overhead_rows, get_replacement_key, plan_tail},
 };
 use crate::{
@@ -28,8 +28,6 @@ const MAX_SCANNED_BLOCKS: usize = 4;
 const MAX_PIECES_BEFORE_SCAN: usize = 8;
 /// Above this many segments of rows, the final step is estimated before any piece is proved.
 const MAX_UNESTIMATED_SEGMENTS: usize = 1;
-/// A plan with more pieces, which take over 1.3 MB, checks whether pieces of twice the rows fit a job.
-const MAX_UNREVISED_PIECES: usize = 48;
 
 /// The estimated cost of a scan of one segment. It serves all pieces of a plan.
 #[derive(Clone, Copy)]
@@ -64,15 +62,12 @@ impl MergeEstimate {
     /// With fewer rows for each group, larger pieces output about as many groups in total.
     const MIN_ROWS_PER_GROUP: u64 = 16;
 
-    /// Returns the CPU time of a piece that minimizes that time plus the serial time of all pieces, for
-    /// a scan of `row_count` rows in `scan_time`.
-    fn compute_piece_time(&self, scan_time: Duration, row_count: u64) -> Duration {
+    /// Returns the serial time that each further piece adds to a scan of `row_count` rows.
+    fn estimate_serial_time(&self, row_count: u64) -> Duration {
         if row_count < Self::MIN_ROWS_PER_GROUP * self.group_count as u64 {
             return Duration::ZERO;
         }
-        let serial_time =
-            (self.cost.cpu_time.mul_f64(Self::SERIAL_SHARE)).min(Self::MAX_SERIAL_TIME);
-        Duration::from_secs_f64((scan_time.as_secs_f64() * serial_time.as_secs_f64()).sqrt())
+        (self.cost.cpu_time.mul_f64(Self::SERIAL_SHARE)).min(Self::MAX_SERIAL_TIME)
     }
 }
 
@@ -145,16 +140,12 @@ impl QueryService {
         let row_count = parts.iter().map(|part| part.row_count).sum();
         let holders = BTreeSet::from_iter(parts.iter().flat_map(|x| &x.holders).copied());
         let cpu_time = row_cost.estimate_piece(row_count).cpu_time;
-        let mut job_limit =
-            self.scheduler
-                .get_piece_limit(cpu_time, get_assumed_time_factor(), &holders);
+        let job_limit = self.scheduler.get_job_limit(cpu_time, holders.len());
         let mut merge = MergeEstimate::default();
         if query.join.is_none()
             && row_count > (MAX_UNESTIMATED_SEGMENTS * geometry.row_capacity(Level::Segment)) as u64
         {
             merge = estimate_merge(query, missing, row_count, job_limit.memory_bytes)?;
-            job_limit.cpu_time =
-                (job_limit.cpu_time).max(merge.compute_piece_time(cpu_time, row_count));
         }
         let max_rows = row_cost.count_max_rows(job_limit);
 
@@ -173,23 +164,20 @@ impl QueryService {
         );
         parts.append(&mut tail.excess);
         parts.sort_by_key(|part| part.units[0].id);
-        let slow_nodes = self.scheduler.list_slow_nodes();
-        let is_avoided =
-            |node| slow_nodes.contains(&node) || self.scheduler.failover.is_penalized(node);
-        let cut_parts = |max_rows| {
-            cut_pieces(
-                &parts,
-                max_rows,
-                query.stable_plan_id,
-                self.node,
-                is_avoided,
-            )
+        let costs = PieceCosts {
+            row_seconds: row_cost.segment_cost.cpu_time.as_secs_f64() / row_cost.segment_rows,
+            merge_seconds: merge.estimate_serial_time(row_count).as_secs_f64(),
         };
-        let mut pieces = cut_parts(max_rows);
-        if pieces.len() > MAX_UNREVISED_PIECES && fits_job(query, &parts, 2 * max_rows, job_limit)?
-        {
-            pieces = cut_parts(2 * max_rows);
-        }
+        let max_bytes = job_limit.memory_bytes;
+        let fits_memory = |row_count| {
+            row_cost.estimate_piece(row_count).memory_bytes <= max_bytes
+                || estimate_scan_bytes(query, &parts, row_count).is_some_and(|x| x <= max_bytes)
+        };
+        let affinity = query.stable_plan_id;
+        let max_rows = choose_piece_rows(&parts, &costs, max_rows, affinity, fits_memory);
+        let slow_nodes = self.scheduler.list_slow_nodes();
+        let is_avoided = |node| slow_nodes.contains(&node) || self.scheduler.is_avoided(node);
+        let mut pieces = cut_pieces(&parts, max_rows, affinity, self.node, is_avoided);
         for local in tail.checkpoints.iter_mut().chain([&mut tail.scan]) {
             local.holders = vec![self.node];
         }
@@ -271,30 +259,21 @@ impl QueryService {
     }
 }
 
-/// Returns whether a scan of `row_count` rows of the segments in `parts` is within `limit`.
-/// [`RowCost`] overestimates that, since it multiplies the fixed cost of a proof too.
-fn fits_job(
-    query: &AdmittedQuery,
-    parts: &[PieceUnits],
-    row_count: u64,
-    limit: JobCost,
-) -> Result<bool, RpcError> {
+/// Estimates the memory of a scan of `row_count` rows of the segments in `parts`, if they have as many.
+/// [`RowCost`] overestimates it, since a large proof stores less for each row.
+fn estimate_scan_bytes(query: &AdmittedQuery, parts: &[PieceUnits], row_count: u64) -> Option<u64> {
     let segment_rows = query.get_geometry().row_capacity(Level::Segment) as u64;
     let segments = parts
         .iter()
         .filter(|part| part.row_count == segment_rows && !part.units[0].id.is_shard());
     let piece = PieceUnits::unite(segments.take((row_count / segment_rows) as usize).cloned());
     if piece.row_count < row_count {
-        return Ok(false);
+        return None;
     }
-    let statement = query.build_raw_statement(&piece.project_units(query))?;
-    Ok(statement
-        .estimate_cost()
-        .map(JobCost::from)
-        .is_ok_and(|cost| {
-            cost.memory_bytes <= limit.memory_bytes
-                && cost.cpu_time <= limit.cpu_time.mul_f64(MAX_JOB_TIME_FACTOR)
-        }))
+    let statement = query
+        .build_raw_statement(&piece.project_units(query))
+        .ok()?;
+    Some(statement.estimate_cost().ok()?.memory_bytes)
 }
 
 /// Adds to `piece` the cached pieces of `roots` that cost little more to prove again, and removes

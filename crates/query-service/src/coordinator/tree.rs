@@ -30,8 +30,11 @@ use crate::{
 
 /// After this time, another node proves the streamed units that this one lacks.
 const TAIL_TIMEOUT: Duration = Duration::from_millis(60);
-/// The most children of a final step. A merge has half as many.
-pub const MAX_FAN_IN: usize = 64;
+/// The most children of a merge.
+const MAX_FAN_IN: usize = 32;
+/// A final step has over twice as many only if it reads them in this time. Merges would take longer, since
+/// they wait for all checks and add a round trip.
+const MAX_UNMERGED_TIME: Duration = Duration::from_millis(60);
 /// The time that a final step spends on one child, and on each of its committed values.
 const CHILD_TIME: Duration = Duration::from_micros(300);
 const CELL_TIME: Duration = Duration::from_nanos(25);
@@ -62,6 +65,17 @@ pub struct TreeProver {
 pub fn split_outputs(trees: &[Subtree]) -> (Vec<Arc<VerifiedPiece>>, Vec<&PieceSecret>) {
     let outputs = trees.iter().map(|tree| &tree.checked);
     (outputs.map(|x| (x.verified.clone(), &x.proved.secret))).unzip()
+}
+
+/// Returns the time that a final step spends on `tree`.
+fn estimate_child_time(tree: &Subtree) -> Duration {
+    CHILD_TIME + CELL_TIME.mul_f64(tree.checked.verified.count_cells() as f64)
+}
+
+/// Returns whether `roots` are too many to be the children of a final step.
+pub fn needs_merges(roots: &[Subtree]) -> bool {
+    roots.len() > 2 * MAX_FAN_IN
+        && roots.iter().map(estimate_child_time).sum::<Duration>() > MAX_UNMERGED_TIME
 }
 
 impl AdmittedQuery {
@@ -201,7 +215,7 @@ impl QueryService {
         if prover.resolve_ranks(&mut roots).await? {
             early_step = None;
         }
-        while roots.len() > MAX_FAN_IN
+        while needs_merges(&roots)
             && let Some(merged) = prover.merge_level(&roots, TreeStorage::Default).await?
         {
             roots = merged;
@@ -438,10 +452,7 @@ impl TreeProver {
     ) -> Result<Vec<Subtree>, RpcError> {
         let is_stable = |x: &Subtree| x.piece.get_lifetime() == Level::Segment && x.use_count > 1;
         let (stable, mut roots): (Vec<_>, Vec<_>) = roots.into_iter().partition(is_stable);
-        let estimate_time = |tree: &Subtree| {
-            let cell_count = tree.checked.verified.count_cells() as f64;
-            (CHILD_TIME + CELL_TIME.mul_f64(cell_count), tree.use_count)
-        };
+        let estimate_time = |tree: &Subtree| (estimate_child_time(tree), tree.use_count);
         let mut times = Vec::from_iter(stable.iter().map(estimate_time));
         times.sort_unstable();
         // The merged table is about as large as the largest child.
@@ -510,7 +521,7 @@ impl TreeProver {
         };
         let mut batches = Vec::new();
         while !trees.is_empty() {
-            let max_count = trees.len().div_ceil(trees.len().div_ceil(MAX_FAN_IN / 2));
+            let max_count = trees.len().div_ceil(trees.len().div_ceil(MAX_FAN_IN));
             let counts = std::iter::successors(Some(max_count), |count| Some(count * 2 / 3));
             let (count, cost) = (counts.take_while(|count| *count > 1))
                 .find_map(|count| Some((count, estimate_merge(&trees[..count])?)))

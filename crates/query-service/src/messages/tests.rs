@@ -95,6 +95,7 @@ fn encodings_match_their_pins() {
         ListShareShards,
         ProveShare,
         SendShareMessage,
+        crate::scheduler::messages::GetJobProgress,
         crate::audit::generations::FingerprintId
     )
     .check_suite("jobs");

@@ -159,8 +159,8 @@ impl Scheduler {
             .filter_map(|capacity| Some((*capacity, *machine_seconds.get(&capacity.machine)?)))
             .chain([(final_capacity, final_seconds)]);
         let query_seconds = forecast.query_seconds;
-        if let Some(delay) =
-            demands.find_map(|(capacity, x)| capacity.find_excessive_delay(x, ticket))
+        if let Some(delay) = demands
+            .find_map(|(capacity, x)| capacity.find_excessive_delay(x, ticket, query_seconds))
         {
             self.metrics.refusals.inc();
             let planning_time = ticket.state.lock().used_time;
@@ -289,7 +289,7 @@ impl Scheduler {
         };
         let cpu_seconds = self.costs.predict_seconds(class, job.cost.cpu_time);
         let mut holders = job.holders.clone();
-        holders.retain(|node| !self.failover.is_penalized(*node));
+        holders.retain(|node| !self.is_avoided(*node));
         self.missing_copies
             .remove_holders(&job.holders, &mut holders);
         if cpu_seconds <= MAX_LOCAL_SECONDS {
@@ -423,12 +423,23 @@ impl Scheduler {
 
     fn record_assignment(&self, ticket: &Ticket, forecast: &Forecast) {
         for (machine, cpu_seconds) in &forecast.assignment.machine_seconds {
-            let cpu_seconds = cpu_seconds * self.get_time_ratio(*machine);
-            (self.peer_loads.lock().extrapolate_report(*machine)).add_job(
-                ticket,
-                forecast.query_seconds,
-                cpu_seconds,
-            );
+            self.record_job(*machine, ticket, forecast.query_seconds, *cpu_seconds);
         }
+    }
+
+    /// Adds `cpu_seconds` of a query of `query_seconds` to the last report of `node`.
+    pub(super) fn record_job(
+        &self,
+        node: NodeId,
+        ticket: &Ticket,
+        query_seconds: f64,
+        cpu_seconds: f64,
+    ) {
+        let cpu_seconds = cpu_seconds * self.get_time_ratio(node);
+        (self.peer_loads.lock().extrapolate_report(node)).add_job(
+            ticket,
+            query_seconds,
+            cpu_seconds,
+        );
     }
 }

@@ -24,14 +24,17 @@ const PEAK_DECAY: f64 = 0.85;
 #[derive(Clone)]
 pub struct ThreadClock(Arc<Path>);
 
+/// Returns the CPU time of one task since its start.
+pub type TaskClock = Arc<dyn Fn() -> Duration + Send + Sync>;
+
 #[derive(Default)]
 pub struct TaskTimes(Mutex<TaskTimesState>);
 
 #[derive(Clone, Default)]
 struct TaskTimesState {
     finished_time: Duration,
-    /// The clocks of each running task and their sum at its start, by its first thread.
-    running: HashMap<ThreadId, (Vec<ThreadClock>, Duration)>,
+    /// By the first thread of each task.
+    running: HashMap<ThreadId, TaskClock>,
 }
 
 impl ThreadClock {
@@ -47,9 +50,17 @@ impl ThreadClock {
     }
 }
 
+/// Returns the clock of a task on threads with `clocks`, whose sum is now `start_time`.
+pub fn start_task_clock(clocks: Vec<ThreadClock>, start_time: Duration) -> TaskClock {
+    Arc::new(move || {
+        let time: Duration = clocks.iter().filter_map(ThreadClock::read_time).sum();
+        time.saturating_sub(start_time)
+    })
+}
+
 impl TaskTimes {
-    pub fn begin_task(&self, clocks: Vec<ThreadClock>, start_time: Duration) {
-        (self.0.lock().running).insert(thread::current().id(), (clocks, start_time));
+    pub fn begin_task(&self, clock: TaskClock) {
+        (self.0.lock().running).insert(thread::current().id(), clock);
     }
 
     /// The thread that has begun the task calls this.
@@ -62,10 +73,7 @@ impl TaskTimes {
     /// Returns the CPU time of all tasks so far.
     fn sum_times(&self) -> Duration {
         let state = self.0.lock().clone();
-        let running_times = state.running.values().map(|(clocks, start_time)| {
-            let time: Duration = clocks.iter().filter_map(ThreadClock::read_time).sum();
-            time.saturating_sub(*start_time)
-        });
+        let running_times = state.running.values().map(|read_time| read_time());
         state.finished_time + running_times.sum()
     }
 
@@ -112,10 +120,8 @@ mod tests {
     fn a_running_task_counts_once() {
         let (times, start_time) = (TaskTimes::default(), get_thread_cpu_time());
         let cpu_time = Duration::from_millis(40);
-        times.begin_task(
-            Vec::from_iter(ThreadClock::for_current_thread()),
-            start_time,
-        );
+        let clocks = Vec::from_iter(ThreadClock::for_current_thread());
+        times.begin_task(start_task_clock(clocks, start_time));
         while get_thread_cpu_time() < start_time + cpu_time {}
         assert!(times.sum_times() >= cpu_time / 2);
         times.end_task(cpu_time);

@@ -8,7 +8,7 @@ use std::{
     collections::HashMap,
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
@@ -20,7 +20,7 @@ use tallyhouse_rpc::RpcError;
 use tallyhouse_runtime::{ThreadPriority, configure_thread_pool, get_thread_cpu_time};
 use tokio::sync::SetOnce;
 
-use super::background::{TaskTimes, ThreadClock};
+use super::background::{TaskClock, TaskTimes, ThreadClock, start_task_clock};
 
 /// The payload with which a cancelled task unwinds.
 pub struct TaskCancelled;
@@ -37,6 +37,7 @@ pub struct Gate {
     thread_count: AtomicUsize,
     is_cancelled: AtomicBool,
     is_blocked: AtomicBool,
+    cpu_clock: OnceLock<TaskClock>,
     change_lock: Mutex<()>,
     change: Condvar,
 }
@@ -75,6 +76,14 @@ impl Gate {
 
     pub fn is_blocked(&self) -> bool {
         self.is_blocked.load(Ordering::Relaxed)
+    }
+
+    pub fn set_cpu_clock(&self, clock: TaskClock) {
+        _ = self.cpu_clock.set(clock);
+    }
+
+    pub fn read_cpu_time(&self) -> Duration {
+        (self.cpu_clock.get()).map_or(Duration::ZERO, |read_time| read_time())
     }
 
     pub fn signal_start(&self, pool_size: usize) {
@@ -166,13 +175,13 @@ impl Executor {
         *pool.gate.write() = gate.clone();
         let (executor, used_pool) = (self.clone(), pool.clone());
         pool.threads.spawn(move || {
-            CURRENT_GATE.set(gate);
             let sum_cpu_time =
                 || -> Duration { rayon::broadcast(|_| get_thread_cpu_time()).iter().sum() };
             let start_time = sum_cpu_time();
-            executor
-                .task_times
-                .begin_task(used_pool.clocks.lock().clone(), start_time);
+            let clock = start_task_clock(used_pool.clocks.lock().clone(), start_time);
+            gate.set_cpu_clock(clock.clone());
+            executor.task_times.begin_task(clock);
+            CURRENT_GATE.set(gate);
             let result = catch_unwind(AssertUnwindSafe(work)).ok();
             let cpu_time = sum_cpu_time() - start_time;
             executor.task_times.end_task(cpu_time);

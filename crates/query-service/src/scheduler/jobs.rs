@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::{TryFutureExt, TryStreamExt, stream::FuturesUnordered};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::{ErrorCause, ErrorKind, Router, RpcError};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::{
     JobCost, Scheduler, TaskKind, Ticket,
@@ -24,6 +24,7 @@ use super::{
     messages::{JobId, JobReply, RunJob},
     require_node,
     stalls::Attempts,
+    stragglers::JobMonitor,
     timeline::JobTimes,
 };
 
@@ -33,8 +34,14 @@ const HEDGE_MARGIN: Duration = Duration::from_millis(300);
 pub(crate) const JOB_TIMEOUT: Duration = Duration::from_secs(3_600);
 
 tokio::task_local! {
-    /// The kind of the job that is running, and the CPU time of its tasks of that kind.
-    static JOB_TIME: (TaskKind, Cell<Duration>);
+    static CURRENT_JOB: RunningJob;
+}
+
+struct RunningJob {
+    kind: TaskKind,
+    key: Option<Digest>,
+    /// That of its tasks of `kind`.
+    cpu_time: Cell<Duration>,
 }
 
 pub(crate) struct JobDescription {
@@ -181,6 +188,7 @@ impl Scheduler {
         RunJob {
             request,
             id,
+            key: None,
             query_cpu_ms: (state.query_seconds * time_ratio * 1e3) as u32,
             max_backlog_ms: None,
             later_cpu_ms: (state.later_seconds * time_ratio * 1e3) as u32,
@@ -223,7 +231,7 @@ async fn serve_job<J: Job>(
     }
     (service.scheduler()).adopt_rank(J::Service::get_ticket(&query), peer, &call)?;
     let job = J::from_id(&service, query.clone(), call.id).await?;
-    let result = run_measured(&service, job, call.max_backlog_ms).await;
+    let result = run_measured(&service, job, call.key, call.max_backlog_ms).await;
     // An exceeded limit depends on the rows, so it is withheld like an output.
     if !result.as_ref().is_err_and(RpcError::is_retryable) {
         J::Service::check_output_access(&query)?;
@@ -239,6 +247,7 @@ async fn serve_job<J: Job>(
 async fn run_measured<J: Job>(
     service: &Arc<J::Service>,
     job: Arc<J>,
+    key: Option<Digest>,
     max_backlog_ms: Option<u32>,
 ) -> Result<(Output<J>, Duration), RpcError> {
     if let Some(max_backlog_ms) = max_backlog_ms.filter(|_| !job.is_shared(service)) {
@@ -247,18 +256,28 @@ async fn run_measured<J: Job>(
     let run = async {
         Ok((
             job.run(service).await?,
-            JOB_TIME.with(|(_, time)| time.get()),
+            CURRENT_JOB.with(|job| job.cpu_time.get()),
         ))
     };
-    JOB_TIME.scope((J::KIND, Cell::default()), run).await
+    let running = RunningJob {
+        kind: J::KIND,
+        key,
+        cpu_time: Cell::default(),
+    };
+    CURRENT_JOB.scope(running, run).await
 }
 
 pub(super) fn record_task_time(kind: TaskKind, cpu_time: Duration) {
-    _ = JOB_TIME.try_with(|(job_kind, time)| {
-        if *job_kind == kind {
-            time.set(time.get() + cpu_time);
+    _ = CURRENT_JOB.try_with(|job| {
+        if job.kind == kind {
+            job.cpu_time.update(|time| time + cpu_time);
         }
     });
+}
+
+/// Returns the key of the job whose work a task of `kind` is, if the caller runs one.
+pub(super) fn find_job_key(kind: TaskKind) -> Option<Digest> {
+    (CURRENT_JOB.try_with(|job| job.key.filter(|_| job.kind == kind))).ok()?
 }
 
 async fn dispatch_job<J: Job, T>(
@@ -278,8 +297,13 @@ async fn dispatch_job<J: Job, T>(
     }
     let (start, attempt_count) = (Instant::now(), &AtomicU64::new(0));
     let (job, convert, estimate) = (&job, &convert, description.cost.cpu_time);
-    let (progress, expected_seconds) = (&ticket.get_progress(J::KIND), placement.expected_seconds);
-    progress.add_job();
+    let class = WorkClass {
+        kind: J::KIND,
+        is_job: true,
+        shape: ticket.state.lock().shape,
+    };
+    let monitored = (description.key, class, estimate);
+    let monitor = &JobMonitor::new(scheduler, ticket, monitored, placement.expected_seconds);
     // The time of this node's own check is no reason to start another attempt.
     let check_lock = &tokio::sync::Mutex::new(());
     let (failover, delay) = (
@@ -293,6 +317,7 @@ async fn dispatch_job<J: Job, T>(
     let stall_timeout = scheduler.stall_timeouts.get_timeout(&key, delay);
     let alternative = alternative.map(|alternative| async move {
         let _pending = attempts.start_attempt();
+        monitor.suspend_polls();
         drop(check_lock.lock().await);
         match alternative.await {
             // The holders of a part have confirmed it.
@@ -333,9 +358,10 @@ async fn dispatch_job<J: Job, T>(
             .filter(|_| !attempts.has_pending_attempt())
             .map(|seconds| (seconds * 1e3) as u32);
         let pending = attempts.start_attempt();
+        monitor.start_attempt(worker);
         let (output, cpu_time) = tokio::select! {
             biased;
-            result = request_output(service, job, worker, max_backlog_ms) => match result {
+            result = request_output(service, job, (key, worker), max_backlog_ms) => match result {
                 // Another worker would only repeat the job and the denial.
                 Err(error) if is_withheld && error.kind == ErrorKind::Denied => return Ok(Err(error)),
                 result => result.inspect_err(record_failure)?,
@@ -349,6 +375,7 @@ async fn dispatch_job<J: Job, T>(
             }
         };
         let reply_time = Instant::now();
+        monitor.suspend_polls();
         let _checking = check_lock.lock().await;
         let checked = match job.clone().check(service, worker, output).await {
             Ok(checked) => checked,
@@ -365,16 +392,8 @@ async fn dispatch_job<J: Job, T>(
             }
         };
         if !cpu_time.is_zero() {
-            let class = WorkClass {
-                kind: J::KIND,
-                is_job: true,
-                shape: ticket.state.lock().shape,
-            };
-            let own_time = cpu_time.div_f64(scheduler.get_time_ratio(worker));
-            scheduler.costs.record_time(class, estimate, own_time);
+            monitor.record_cpu_time(worker, cpu_time);
         }
-        let time_ratio = (reply_time - start).as_secs_f64() / expected_seconds;
-        progress.finish_job((!cpu_time.is_zero()).then_some(time_ratio));
         let times = JobTimes {
             worker,
             attempt_index,
@@ -397,17 +416,7 @@ async fn dispatch_job<J: Job, T>(
         );
         Ok(Ok(convert(checked)))
     };
-    let find_free_hedge = |targets, delay| async move {
-        // A job that is much larger than expected must not get an attempt on every holder.
-        let growth = (attempt_count.load(Ordering::Relaxed) as f64 + 1.0) / 2.0;
-        let attempt_seconds = expected_seconds * growth.max(1.0);
-        tokio::select! {
-            biased;
-            () = sleep(delay) => {}
-            () = progress.wait_for_straggler(attempt_seconds) => {}
-        }
-        (scheduler.find_spare_target(ticket, targets, estimate.as_secs_f64())).await
-    };
+    let find_free_hedge = |targets| monitor.find_faster_target(targets);
     let result = match alternative {
         Some(_) => {
             failover
@@ -435,17 +444,18 @@ async fn dispatch_job<J: Job, T>(
 async fn request_output<J: Job>(
     service: &Arc<J::Service>,
     job: &Arc<J>,
-    worker: NodeId,
+    (key, worker): (Digest, NodeId),
     max_backlog_ms: Option<u32>,
 ) -> Result<(Output<J>, Duration), RpcError> {
     let scheduler = service.scheduler();
     Ok(if worker == scheduler.node {
-        run_measured(service, job.clone(), max_backlog_ms).await?
+        run_measured(service, job.clone(), Some(key), max_backlog_ms).await?
     } else {
         let (request, id) = (J::Service::encode_request(job.query()), job.get_id());
         let ticket = J::Service::get_ticket(job.query());
         let weight = ticket.state.lock().weight.clone();
         let call = RunJob {
+            key: Some(key),
             max_backlog_ms,
             ..scheduler.build_job_call(ticket, worker, request, id)
         };

@@ -18,7 +18,7 @@ const CORE_RANGE: (f64, f64) = (0.05, 256.0);
 const MAX_STEAL_PERCENT: u8 = 90;
 const MAX_BACKGROUND_SLOWDOWN: f64 = 10.0;
 /// What one job gains from the threads of an idle node.
-pub const MIN_SPEEDUP: f64 = 1.3;
+pub const MIN_SPEEDUP: f64 = 2.0;
 /// A machine has more than a burst to absorb if its cores have been this busy over several seconds,
 /// the work that precedes a query included.
 const SATURATED_SHARE: f64 = 0.9;
@@ -228,6 +228,11 @@ impl Capacity {
             + (self.ahead_seconds + cpu_seconds * self.time_ratio) / self.free_cores
     }
 
+    /// Returns whether a job of `job_seconds` could run on a core that would otherwise be idle.
+    pub fn has_spare_core(&self, job_seconds: f64) -> bool {
+        !self.is_saturated && self.ahead_seconds + self.behind_seconds < job_seconds
+    }
+
     /// Returns the time after which a job of `job_seconds`, among `cpu_seconds` of work, should be done.
     pub fn estimate_deadline(&self, cpu_seconds: f64, job_seconds: f64) -> f64 {
         let latency_seconds = self
@@ -250,7 +255,12 @@ impl Capacity {
     /// Returns the time for which other queries would delay `cpu_seconds` of work, if it is too long.
     /// A hedge that has to wait would only repeat a query that is waiting too. The refusal of a
     /// continuation wastes earlier work, so a forecast is no reason for it.
-    pub fn find_excessive_delay(&self, cpu_seconds: f64, ticket: &Ticket) -> Option<f64> {
+    pub fn find_excessive_delay(
+        &self,
+        cpu_seconds: f64,
+        ticket: &Ticket,
+        query_seconds: f64,
+    ) -> Option<f64> {
         let is_hedge = !ticket.client_wait.is_zero();
         if ticket.is_continuation && !is_hedge {
             let backlog_seconds = self.ahead_seconds / self.cores;
@@ -261,7 +271,9 @@ impl Capacity {
         let delay_seconds = (self.ahead_seconds + cpu_seconds) / self.free_cores - idle_seconds;
         let limit = match is_hedge {
             true => MAX_HEDGE_DELAY_SECONDS,
-            false => compute_max_delay(idle_seconds, self.is_saturated),
+            // The cheaper queries precede a costly one, so its wait delays only queries like it.
+            false => (compute_max_delay(idle_seconds, self.is_saturated) + query_seconds)
+                .min(compute_max_delay(idle_seconds, false)),
         };
         // The shares outlast an overload, but its backlog does not.
         (delay_seconds > limit && self.ahead_seconds > 0.0).then_some(delay_seconds)

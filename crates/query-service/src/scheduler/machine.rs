@@ -99,9 +99,10 @@ impl Siblings {
     }
 
     /// Counts the cores that a node with `thread_count` threads and its siblings can use together.
-    pub fn count_shared_cores(&self, thread_count: usize) -> usize {
-        let core_count = self.machine.map_or(0, |machine| machine.core_count);
-        core_count.clamp(thread_count, thread_count * (1 + self.demands.len()))
+    /// Returns `None` if each thread has a core, so that the nodes do not affect each other.
+    pub fn count_shared_cores(&self, thread_count: usize) -> Option<usize> {
+        let core_count = self.machine?.core_count.max(thread_count);
+        (core_count < thread_count * (1 + self.demands.len())).then_some(core_count)
     }
 
     /// Counts the cores that are claimed at ranks below `rank`.

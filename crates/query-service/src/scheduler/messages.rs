@@ -25,6 +25,9 @@ pub struct RunJob<I> {
     /// An encoded `Signed<QueryRequest>`, which a worker decodes once for all jobs of the query.
     pub request: Bytes,
     pub id: I,
+    /// The name by which [`GetJobProgress`] finds the job.
+    #[serde(with = "codec::Extension::<6>")]
+    pub key: Option<Digest>,
     #[serde(with = "codec::Extension::<4>")]
     pub weight: Option<JobWeight>,
     /// The CPU time of the query's missing work, and of its steps after the pieces. They set its rank.
@@ -56,6 +59,7 @@ impl<I> RunJob<I> {
         Self {
             request: codec::encode(request).into(),
             id,
+            key: None,
             query_cpu_ms: 0,
             max_backlog_ms: None,
             later_cpu_ms: 0,
@@ -97,6 +101,24 @@ impl Rpc for GetWorkerLoad {
     const REQUIRES_NODE_KEY: bool = true;
     const IS_IMMEDIATE: bool = true;
     type Response = WorkerLoad;
+}
+
+/// Returns a worker's load, and the progress of the job with this key.
+#[derive(Serialize, Deserialize)]
+pub struct GetJobProgress(pub Digest);
+
+#[derive(Serialize, Deserialize)]
+pub struct JobProgress {
+    /// The CPU time that the job's task has got, if it is queued or running.
+    pub cpu_ms: Option<u32>,
+    pub load: LoadReport,
+}
+
+impl Rpc for GetJobProgress {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/GetJobProgress";
+    const REQUIRES_NODE_KEY: bool = true;
+    const IS_IMMEDIATE: bool = true;
+    type Response = JobProgress;
 }
 
 /// Tells a worker how many requests wait for the calling coordinator's jobs of one plan.

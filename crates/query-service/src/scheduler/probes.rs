@@ -19,11 +19,13 @@ use super::{
 /// round trips. Otherwise the reports that came with their last results are used.
 const MIN_PROBED_SECONDS: f64 = 0.25;
 /// The timeout of that question, beyond two round trips.
-const PROBE_MARGIN: Duration = Duration::from_millis(25);
+pub(super) const PROBE_MARGIN: Duration = Duration::from_millis(25);
 /// The same if joint pieces are preferred, which only nodes that have answered can prove.
 const REQUIRED_PROBE_MARGIN: Duration = Duration::from_millis(500);
 /// The backlog that is assumed of a machine that misses that timeout and has no recent report.
 const UNKNOWN_BACKLOG_SECONDS: f64 = 1.0;
+/// A node that has missed a probe is only busy if it answers another within this time.
+const MIN_SILENCE_TIME: Duration = Duration::from_secs(1);
 const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(50);
 const SPARE_CORE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -67,17 +69,40 @@ impl Scheduler {
             .map_or(DEFAULT_ROUND_TRIP, Duration::from_secs_f64)
     }
 
-    async fn request_load(
+    pub(super) fn get_probe_timeout(&self, node: NodeId, margin: Duration) -> Duration {
+        // A new connection takes two more round trips.
+        let round_trip = self.pool.get_round_trip(node);
+        2 * round_trip.unwrap_or_else(|| 2 * self.estimate_round_trip()) + margin
+    }
+
+    /// Returns the time of the probe that `node` has missed, unless it has answered anything since.
+    fn find_silence_start(&self, node: NodeId) -> Option<Instant> {
+        let start = *self.missed_probes.lock().get(&node)?;
+        self.failover.is_silent_since(node, start).then_some(start)
+    }
+
+    /// Returns whether `node` is penalized, or seems to be down. No query waits for its load.
+    pub fn is_avoided(&self, node: NodeId) -> bool {
+        self.failover.is_penalized(node)
+            || (self.find_silence_start(node)).is_some_and(|x| x.elapsed() > MIN_SILENCE_TIME)
+    }
+
+    /// Returns the state of the jobs with `keys` on `node`, and refreshes its load.
+    pub(super) async fn request_load(
         &self,
         node: NodeId,
         keys: Vec<Digest>,
         margin: Duration,
     ) -> Option<BTreeMap<Digest, JobState>> {
-        // A new connection takes two more round trips.
-        let round_trip =
-            (self.pool.get_round_trip(node)).unwrap_or_else(|| 2 * self.estimate_round_trip());
-        let (request, timeout) = (GetWorkerLoad(keys), 2 * round_trip + margin);
-        let reply = self.pool.call(node, &request, timeout).await.ok()?;
+        let (request, timeout) = (GetWorkerLoad(keys), self.get_probe_timeout(node, margin));
+        let start = Instant::now();
+        let Ok(reply) = self.pool.call(node, &request, timeout).await else {
+            if self.find_silence_start(node).is_none() {
+                self.missed_probes.lock().insert(node, start);
+                self.failover.is_silent_since(node, start);
+            }
+            return None;
+        };
         self.peer_loads.lock().insert_report(node, reply.load);
         Some(request.0.into_iter().zip(reply.job_states).collect())
     }
@@ -89,15 +114,19 @@ impl Scheduler {
     }
 
     /// Returns once `node` could repeat a job of `job_seconds` on a core that would otherwise be idle.
-    pub async fn wait_for_spare_core(&self, ticket: &Ticket, node: NodeId, job_seconds: f64) {
+    pub(super) async fn wait_for_spare_core(
+        &self,
+        ticket: &Ticket,
+        node: NodeId,
+        job_seconds: f64,
+    ) {
         loop {
             let has_report = self
                 .request_load(node, Vec::new(), PROBE_MARGIN)
                 .await
                 .is_some();
             let capacity = self.estimate_capacity(node, ticket, job_seconds);
-            let backlog_seconds = capacity.ahead_seconds + capacity.behind_seconds;
-            if has_report && !capacity.is_saturated && backlog_seconds < job_seconds {
+            if has_report && capacity.has_spare_core(job_seconds) {
                 return;
             }
             sleep(SPARE_CORE_POLL_INTERVAL).await;

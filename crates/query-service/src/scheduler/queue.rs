@@ -8,6 +8,7 @@ mod tests;
 
 use std::{cell::LazyCell, collections::BTreeMap, sync::Arc, time::Duration};
 
+use tallyhouse_primitives::Digest;
 use tokio::time::Instant;
 
 use super::{
@@ -34,6 +35,8 @@ pub type GroupId = (u64, super::TaskKind);
 
 pub struct TaskSpec {
     pub group: GroupId,
+    /// Set if the task is the work of a job.
+    pub job_key: Option<Digest>,
     pub accounts: [Account; 2],
     pub arrival: Instant,
     pub weight: Weight,
@@ -89,6 +92,7 @@ struct Group {
 struct Task {
     gate: Arc<Gate>,
     group: GroupId,
+    job_key: Option<Digest>,
     rank: f64,
     cpu_seconds: f64,
     memory_bytes: u64,
@@ -147,6 +151,18 @@ impl RunQueue {
         ((self.speed_sums[0] + 1.0) / (self.speed_sums[1] + 1.0)).min(1.0)
     }
 
+    /// Returns whether this node and its siblings have more threads than their machine has cores.
+    pub fn has_contended_cores(&self) -> bool {
+        self.siblings
+            .count_shared_cores(self.thread_count)
+            .is_some()
+    }
+
+    /// Counts the cores that this node can use, with its siblings if they contend for them.
+    fn count_cores(&self) -> usize {
+        (self.siblings.count_shared_cores(self.thread_count)).unwrap_or(self.thread_count)
+    }
+
     pub fn demotions(&self) -> &Demotions {
         &self.demotions
     }
@@ -201,6 +217,7 @@ impl RunQueue {
         let task = Task {
             gate: gate.clone(),
             group: spec.group,
+            job_key: spec.job_key,
             rank: group.rank,
             cpu_seconds: spec.cpu_seconds,
             memory_bytes: spec.memory_bytes,
@@ -213,6 +230,12 @@ impl RunQueue {
         self.tasks.insert(index, task);
         self.assign_cores();
         gate
+    }
+
+    /// Returns the first task of the job with `key`.
+    pub fn find_job_task(&self, key: Digest) -> Option<Arc<Gate>> {
+        let task = self.tasks.iter().find(|task| task.job_key == Some(key));
+        task.map(|task| task.gate.clone())
     }
 
     pub fn set_blocked(&mut self, gate: &Gate, is_blocked: bool, now: Instant) {
@@ -257,7 +280,9 @@ impl RunQueue {
     /// Returns the load of this node and its siblings.
     pub fn report_load(&mut self, now: Instant) -> LoadReport {
         let mut report = self.report_own_load(now);
-        self.siblings.add_loads(&mut report, now);
+        if self.has_contended_cores() {
+            self.siblings.add_loads(&mut report, now);
+        }
         report
     }
 
@@ -287,8 +312,7 @@ impl RunQueue {
                 time_factor_percent: (self.time_factor * 1e2).round() as u16,
                 steal_percent: self.steal_percent,
             },
-            millicores: (self.siblings.count_shared_cores(self.thread_count) as f64 * speed * 1e3)
-                as u32,
+            millicores: (self.count_cores() as f64 * speed * 1e3) as u32,
             ranks: ranks[..rank_count.map_or(0, |index| index + 1)].to_vec(),
             demotions: self.demotions.clone(),
         }
@@ -311,10 +335,7 @@ impl RunQueue {
             averages.for_each(|average| *average *= factor);
         }
         let weight = 1.0 - (-elapsed_seconds / WINDOW_SECONDS).exp();
-        let (speed, machine_cores) = (
-            self.get_speed(),
-            self.siblings.count_shared_cores(self.thread_count) as f64,
-        );
+        let (speed, machine_cores) = (self.get_speed(), self.count_cores() as f64);
         for task in self.tasks.iter_mut().filter(|task| task.core_count > 0) {
             let core_seconds = elapsed_seconds * task.core_count as f64;
             let share = weight * task.core_count as f64 / machine_cores;
@@ -350,7 +371,8 @@ impl RunQueue {
         let overdue_demotions = LazyCell::new(|| self.usage.compute_demotions());
         // The siblings' queries are assumed to have the cost classes of this node's.
         let own_share: f64 = self.rank_shares.iter().sum();
-        let machine_share = own_share + self.siblings.sum_shares(now);
+        let machine_share =
+            own_share + f64::from(self.has_contended_cores()) * self.siblings.sum_shares(now);
         let mut lower_share = 0.0;
         let first_unprotected_class = self.timely_shares.iter().position(|share| {
             lower_share += share;

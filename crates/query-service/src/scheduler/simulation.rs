@@ -3,6 +3,7 @@
 mod kernel;
 mod network;
 mod sixty_machines;
+mod three_hundred_nodes;
 mod topology;
 
 use std::{ops::Range, sync::Arc, time::Duration};
@@ -76,6 +77,7 @@ impl Traffic {
                 runs: 0..run_count as u16,
                 scan_seconds,
                 estimate_ratio: 0.6 * 2f64.powf(rng.random_range(-0.5..0.5)),
+                unit_seconds: None,
                 can_be_overtaken: false,
                 claims_continuation: false,
             };

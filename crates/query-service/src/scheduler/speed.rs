@@ -83,11 +83,6 @@ impl Scheduler {
         self.get_time_factor(node) / self.get_time_factor(self.node)
     }
 
-    pub fn get_median_time_factor(&self, nodes: impl IntoIterator<Item = NodeId>) -> f64 {
-        find_median(nodes.into_iter().map(|node| self.get_time_factor(node)))
-            .unwrap_or_else(|| self.get_time_factor(self.node))
-    }
-
     /// Returns those of a table's `coordinators` that clients should try last. They are under half.
     pub fn list_slow_coordinators(&self, mut coordinators: Vec<NodeId>) -> Vec<NodeId> {
         let own_steal_factor = compute_steal_factor(self.queue.lock().steal_percent);

@@ -17,7 +17,7 @@ use tallyhouse_rpc::messages::query::QueryRequest;
 use tokio::time::Instant;
 
 use super::{
-    TaskKind, fairness::Account, placement::Placement, stragglers::JobProgress, timeline::Timeline,
+    TaskKind, fairness::Account, placement::Placement, stragglers::JobSamples, timeline::Timeline,
     weight::Weight,
 };
 
@@ -59,7 +59,7 @@ pub(super) struct TicketState {
     /// By the key of each job.
     pub placements: HashMap<Digest, Placement>,
     pub timeline: Timeline,
-    progress: HashMap<TaskKind, Arc<JobProgress>>,
+    samples: HashMap<TaskKind, Arc<JobSamples>>,
 }
 
 impl TicketState {
@@ -70,6 +70,9 @@ impl TicketState {
             TaskKind::Plan => 0.0,
             // A result holds memory while it waits, and its query's header ages.
             TaskKind::Check => (self.query_seconds / 4.0).min(1.0),
+            TaskKind::Final => self
+                .later_seconds
+                .max(self.get_ranked_seconds(TaskKind::Check)),
             TaskKind::Piece | TaskKind::Summary => self.query_seconds,
             _ => self.later_seconds.max(self.query_seconds / 4.0),
         }
@@ -138,8 +141,8 @@ impl Ticket {
                 .is_some_and(|time| time.elapsed() < REFUSAL_PERIOD)
     }
 
-    pub(super) fn get_progress(&self, kind: TaskKind) -> Arc<JobProgress> {
-        self.state.lock().progress.entry(kind).or_default().clone()
+    pub(super) fn get_samples(&self, kind: TaskKind) -> Arc<JobSamples> {
+        self.state.lock().samples.entry(kind).or_default().clone()
     }
 
     /// Returns the name of each stage that has ended, and its duration in whole milliseconds.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallyhouse_primitives::NodeId;
+use tallyhouse_primitives::{ClusterId, NodeId};
 use tokio::time::Instant;
 
 use super::Failover;
@@ -23,7 +23,7 @@ pub struct Peer {
 }
 
 impl Peer {
-    pub fn get_penalty_end(&self) -> Option<Instant> {
+    fn get_penalty_end(&self) -> Option<Instant> {
         self.penalized_until.filter(|end| *end > Instant::now())
     }
 
@@ -85,8 +85,22 @@ impl Failover {
         });
     }
 
+    /// Penalizes `node` and the other nodes of its operator, each of which could cost another failed attempt.
     pub fn report_forgery(&self, node: NodeId) {
         self.access_peer(node, |peer| peer.set_penalty(FORGERY_PENALTY));
+        (self.forging_clusters.lock()).insert(node.cluster, Instant::now() + FORGERY_PENALTY);
+    }
+
+    /// Returns whether a node of `cluster` is a [forger](Self::is_forger).
+    pub fn has_forger(&self, cluster: ClusterId) -> bool {
+        (self.forging_clusters.lock().get(&cluster)).is_some_and(|end| *end > Instant::now())
+    }
+
+    /// Returns the time until which `node` is tried last.
+    pub(super) fn find_penalty_end(&self, node: NodeId) -> Option<Instant> {
+        let cluster_end = self.forging_clusters.lock().get(&node.cluster).copied();
+        let own_end = self.access_peer(node, |peer| peer.get_penalty_end());
+        own_end.max(cluster_end.filter(|end| *end > Instant::now()))
     }
 
     pub(super) fn report_success(&self, node: NodeId) {
@@ -103,7 +117,7 @@ impl Failover {
     }
 
     pub fn is_penalized(&self, node: NodeId) -> bool {
-        self.access_peer(node, |peer| peer.get_penalty_end().is_some())
+        self.find_penalty_end(node).is_some()
     }
 
     /// Returns whether `node` is tried last because a reply of it has failed verification.

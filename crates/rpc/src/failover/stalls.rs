@@ -53,10 +53,8 @@ impl Failover {
         stall_deadline: Option<Instant>,
         attempt: impl Fn(NodeId) -> F,
     ) -> Result<T, Vec<E>> {
-        self.call_with_free_hedges(nodes, hedge_delay, stall_deadline, attempt, |_, _| {
-            pending()
-        })
-        .await
+        self.call_with_free_hedges(nodes, hedge_delay, stall_deadline, attempt, |_| pending())
+            .await
     }
 
     /// As [`Self::call_with_retries`], with the `find_free_hedge` of [`Self::call_hedged_or`].
@@ -71,7 +69,7 @@ impl Failover {
         hedge_delay: Duration,
         stall_deadline: Option<Instant>,
         attempt: impl Fn(NodeId) -> F,
-        find_free_hedge: impl Fn(Vec<Option<NodeId>>, Duration) -> S,
+        find_free_hedge: impl Fn(Vec<Option<NodeId>>) -> S,
     ) -> Result<T, Vec<E>> {
         let states = &watch::Sender::new(NodeStates::new());
         let tracked_attempt = |node| {

@@ -176,6 +176,19 @@ async fn a_slightly_slower_node_keeps_its_rank() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_other_nodes_of_a_forging_cluster_are_tried_last() {
+    let (failover, nodes) = (Failover::new(1), list_nodes());
+    failover.report_forgery(NodeId {
+        index: 1,
+        ..nodes[0]
+    });
+    let attempt = async |node: NodeId| Ok::<_, RpcError>(node.cluster.0);
+    let result = failover.call_hedged(nodes.clone(), HEDGE_DELAY, attempt);
+    assert_eq!(result.await, Ok(1));
+    assert!(failover.is_penalized(nodes[0]) && !failover.is_forger(nodes[0]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn more_than_f_refusals_end_the_call() {
     let attempt = async |node: NodeId| match node.cluster.0 {
         0 => Err(RpcError::unavailable("down")),
@@ -198,7 +211,7 @@ async fn the_alternative_starts_one_hedge_delay_after_the_only_holder() {
     for expected_elapsed in [HEDGE_DELAY, Duration::ZERO] {
         let (start, parts) = (Instant::now(), Some(async { Ok(()) }));
         let result =
-            failover.call_hedged_or(list_nodes(), HEDGE_DELAY, attempt, parts, |_, _| pending());
+            failover.call_hedged_or(list_nodes(), HEDGE_DELAY, attempt, parts, |_| pending());
         assert_eq!((result.await, start.elapsed()), (Ok(()), expected_elapsed));
     }
 }

@@ -9,6 +9,7 @@ use super::{
 fn add_task(queue: &mut RunQueue, query_ms: u64, cpu_ms: u64, memory_bytes: u64) -> Arc<Gate> {
     let spec = TaskSpec {
         group: (query_ms, TaskKind::Piece),
+        job_key: None,
         accounts: [Account::Key(Identity([1; 32])), Account::Table(TableId(1))],
         arrival: queue.charged_at,
         weight: Weight::default(),
@@ -25,13 +26,48 @@ fn cheaper_queries_narrow_and_preempt_a_scan_until_they_end() {
     let mut queue = RunQueue::new(4, 1_000, now);
     let scan = add_task(&mut queue, 20_000, 2_000, 0);
     let medium = add_task(&mut queue, 3_000, 3_000, 0);
-    assert_eq!([&scan, &medium].map(|x| x.get_thread_count()), [4, 4]);
+    assert_eq!([&scan, &medium].map(|x| x.get_thread_count()), [1, 4]);
     let first = add_task(&mut queue, 50, 50, 0);
-    assert_eq!([&scan, &first].map(|x| x.get_thread_count()), [1, 1]);
+    assert_eq!(
+        [&scan, &medium, &first].map(|x| x.get_thread_count()),
+        [0, 4, 1]
+    );
     let second = add_task(&mut queue, 60, 60, 0);
-    assert_eq!([&scan, &second].map(|x| x.get_thread_count()), [0, 1]);
+    assert_eq!([&medium, &second].map(|x| x.get_thread_count()), [3, 1]);
     queue.remove_task(&medium, None, now);
-    assert_eq!(scan.get_thread_count(), 4);
+    assert_eq!(scan.get_thread_count(), 3);
+}
+
+#[test]
+fn peers_get_one_thread_each() {
+    let mut queue = RunQueue::new(4, 1_000, Instant::now());
+    let tasks = [20_000, 21_000, 22_000, 23_000].map(|ms| add_task(&mut queue, ms, 2_000, 0));
+    assert_eq!(tasks.map(|x| x.get_thread_count()), [1; 4]);
+}
+
+#[test]
+fn a_scan_uses_the_memory_that_a_much_larger_one_has_left() {
+    let mut queue = RunQueue::new(4, 1_000, Instant::now());
+    add_task(&mut queue, 1_000_000, 4_000, 450);
+    let tasks = [(); 2].map(|()| add_task(&mut queue, 60_000, 1_000, 260));
+    assert_eq!(tasks.map(|x| x.get_thread_count() > 0), [true, false]);
+}
+
+#[test]
+fn siblings_with_a_core_for_each_thread_report_only_their_own_load() {
+    let now = Instant::now();
+    let [mut queue, mut sibling] = [(); 2].map(|()| RunQueue::new(4, 1_000, now));
+    add_task(&mut sibling, 1_000, 250, 0);
+    for (core_count, expected_backlog_ms) in [(8, 0), (7, 250)] {
+        let id = Digest::default();
+        queue.siblings.machine = Some(Machine { id, core_count });
+        queue.record_sibling(1, sibling.refresh_demand(now), now);
+        let ranks = queue.report_load(now).ranks;
+        assert_eq!(
+            ranks.iter().map(|x| x.backlog_ms).sum::<u32>(),
+            expected_backlog_ms
+        );
+    }
 }
 
 #[test]

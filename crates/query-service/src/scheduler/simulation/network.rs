@@ -2,7 +2,8 @@
 //! wire and the provers are simulated.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
+    iter::repeat_n,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -11,11 +12,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, pending};
+use futures::{
+    TryFutureExt,
+    future::{BoxFuture, pending},
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyhouse_ledger_types::TableId;
-use tallyhouse_primitives::{Digest, Identity, NodeId, codec};
+use tallyhouse_ledger_types::{LaneId, TableId, Unit, UnitId};
+use tallyhouse_primitives::{Digest, Identity, Level, NodeId, codec};
 use tallyhouse_rpc::{
     Failover, Pool, Router, Rpc, RpcError, Transport,
     messages::{chain::GetStatus, query::CLIENT_HEDGE_DELAY},
@@ -26,18 +30,25 @@ use tokio::time::{Instant, sleep};
 use super::{kernel::Kernel, topology::Topology};
 use crate::{
     cache::ProofCache,
+    coordinator::{PieceCosts, build_test_part, choose_piece_rows, cut_pieces},
     scheduler::{
         messages::{GetWorkerLoad, JobId},
         *,
     },
+    units::PieceUnits,
 };
 
 pub const THREAD_COUNT: usize = 4;
 const PLAN_SECONDS: f64 = 0.004;
 const CHECK_SECONDS: f64 = 0.01;
 const FINAL_SECONDS: f64 = 0.04;
+/// What each piece of indivisible units adds to the final step.
+const CHILD_SECONDS: f64 = 0.001;
 const JOB_OVERHEAD_SECONDS: f64 = 0.02;
 const OVERTAKING_TIME: Duration = Duration::from_secs(1);
+const UNIT_ROWS: u64 = 1 << 20;
+/// The CPU time of a unit, where the size of jobs is chosen and their boundaries may be anywhere.
+const SMALL_UNIT_SECONDS: f64 = 0.1;
 const TICK_SECONDS: f64 = 0.02;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,6 +64,8 @@ pub struct Query {
     pub scan_seconds: f64,
     /// Its estimates over its real costs.
     pub estimate_ratio: f64,
+    /// If set, runs consist of indivisible units of this CPU time, which are combined as in a real plan.
+    pub unit_seconds: Option<f64>,
     pub can_be_overtaken: bool,
     /// Whether its client lies that the first request is a continuation.
     pub claims_continuation: bool,
@@ -63,6 +76,8 @@ pub enum Fault {
     Partitioned,
     /// It answers probes, reports no load, and never finishes a task.
     Stalled,
+    /// Its jobs fail their checks.
+    Forging,
 }
 
 pub struct Network {
@@ -72,6 +87,7 @@ pub struct Network {
     kernels: Vec<Kernel>,
     round_trip: Duration,
     start: Instant,
+    /// By cluster.
     pub faults: Mutex<HashMap<u16, Fault>>,
     /// How long each check waits for its start.
     pub check_delay: Mutex<Duration>,
@@ -84,6 +100,8 @@ pub struct Network {
     pub schedulers: Mutex<Vec<Arc<Scheduler>>>,
     /// By machine.
     pub cpu_seconds: Mutex<Vec<f64>>,
+    /// The duration and the single-threaded CPU time of each job of the last answer, by the query's id.
+    pub job_seconds: Mutex<HashMap<u32, Vec<[f64; 2]>>>,
 }
 
 /// The network, and the node that sends over it.
@@ -99,6 +117,8 @@ pub struct Client {
 struct Node {
     id: NodeId,
     answers: ProofCache<()>,
+    /// Only for queries with `unit_seconds`.
+    pieces: ProofCache<()>,
     network: Arc<Network>,
     scheduler: Arc<Scheduler>,
 }
@@ -109,10 +129,10 @@ struct ScanJob {
     id: ScanId,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct ScanId {
-    run: u16,
-    part: u32,
+    index: u32,
+    holders: Vec<NodeId>,
     cpu_seconds: f64,
 }
 
@@ -135,10 +155,10 @@ impl JobId for ScanId {
     type Output = ();
 }
 
-fn build_cost(cpu_seconds: f64) -> JobCost {
+fn build_cost(topology: Topology, cpu_seconds: f64) -> JobCost {
     JobCost {
         cpu_time: Duration::from_secs_f64(cpu_seconds),
-        memory_bytes: (cpu_seconds * 5e8) as u64,
+        memory_bytes: (cpu_seconds * topology.bytes_per_second) as u64,
     }
 }
 
@@ -166,7 +186,7 @@ impl Network {
     }
 
     pub fn start_with_topology(topology: Topology, round_trip: Duration) -> Arc<Self> {
-        let (nodes, machine_count) = (topology.list_nodes(), usize::from(topology.machine_count));
+        let (nodes, machine_count) = (topology.list_nodes(), topology.count_machines());
         let build_router =
             |node: &NodeId| (*node, Router::new(MemoryPool::new(topology.memory_bytes)));
         let network = Arc::new(Self {
@@ -182,6 +202,7 @@ impl Network {
             lagging_machines: Mutex::default(),
             schedulers: Mutex::default(),
             cpu_seconds: vec![0.0; machine_count].into(),
+            job_seconds: Mutex::default(),
         });
         for (&id, router) in &network.routers {
             let pool = Pool::from_transport(Arc::new(Link(network.clone(), Some(id))));
@@ -189,17 +210,19 @@ impl Network {
             let max_faulty = topology.count_faulty_clusters();
             let scheduler =
                 Scheduler::new(id, THREAD_COUNT, max_faulty, memory.clone(), pool, registry);
+            let machine_index = topology.get_machine_index(id);
             let machine = Machine {
-                id: Digest::hash_value("machine", &id.cluster),
+                id: Digest::hash_value("machine", &machine_index),
                 core_count: THREAD_COUNT,
             };
             let siblings = nodes.iter().copied().filter(|x| x.cluster == id.cluster);
             scheduler.share_machine(machine, &Vec::from_iter(siblings));
-            scheduler.queue.lock().time_factor = topology.get_time_factor(id.cluster);
+            scheduler.queue.lock().time_factor = topology.get_time_factor(machine_index);
             scheduler.register_methods(router);
             network.schedulers.lock().push(scheduler.clone());
-            let background_cores = topology.get_background_share(id.cluster) * THREAD_COUNT as f64;
-            if id.index == 0 {
+            let background_cores =
+                topology.get_background_share(machine_index) * THREAD_COUNT as f64;
+            if id == nodes[machine_index] {
                 scheduler
                     .queue
                     .lock()
@@ -208,28 +231,35 @@ impl Network {
             let node = Arc::new(Node {
                 id,
                 answers: ProofCache::new(memory, 0),
+                pieces: ProofCache::new(memory, 10),
                 network: network.clone(),
                 scheduler,
             });
             register_job::<ScanJob>(router, &node);
             router.register_method(&node, |node, _, call| node.answer_query(call));
             router.register(async |_, GetStatus| Err(RpcError::internal("a sign of life")));
-            router.register_method(&node, async |node: Arc<Node>, _, _: GetWorkerLoad| {
-                Ok(node.scheduler.describe_load(Vec::new()))
+            router.register_method(&node, async |node: Arc<Node>, _, GetWorkerLoad(keys)| {
+                let states = keys.iter().map(|key| node.pieces.get_state(key));
+                Ok(node.scheduler.describe_load(states.collect()))
             });
         }
         network
     }
 
     async fn cross_wire(&self, caller: Option<NodeId>, node: NodeId) {
-        let round_trip = match caller.is_some_and(|caller| caller.cluster == node.cluster) {
+        let get_machine = |node| self.topology.get_machine_index(node);
+        let round_trip = match caller.map(get_machine) == Some(get_machine(node)) {
             true => super::LOCAL_ROUND_TRIP,
             false => self.round_trip,
         };
         sleep(round_trip / 2).await;
-        if self.faults.lock().get(&node.cluster.0) == Some(&Fault::Partitioned) {
+        if self.get_fault(node) == Some(Fault::Partitioned) {
             pending().await
         }
+    }
+
+    fn get_fault(&self, node: NodeId) -> Option<Fault> {
+        self.faults.lock().get(&node.cluster.0).copied()
     }
 }
 
@@ -319,48 +349,122 @@ impl Node {
             .list_slow_coordinators(self.network.topology.list_coordinators()))
     }
 
+    /// Returns the part of each unit that `query` reads, if the scan of a row takes `row_seconds`.
+    fn list_parts(&self, query: &Query, row_seconds: f64) -> Vec<PieceUnits> {
+        let run_rows = (query.scan_seconds / query.runs.len() as f64 / row_seconds) as u64;
+        let mut parts = Vec::new();
+        for run in query.runs.clone() {
+            // The selected keys begin within a unit.
+            let start = u64::from(Digest::hash_value("start", &(query.plan, run)).0[0]) << 12;
+            let (mut row, end) = (start, start + run_rows);
+            while row < end {
+                let row_count = (UNIT_ROWS - row % UNIT_ROWS).min(end - row);
+                let id = UnitId {
+                    lane: LaneId::Bulk(run),
+                    first_row: row / UNIT_ROWS,
+                    level: Level::Segment,
+                };
+                parts.push(PieceUnits {
+                    holders: self.network.topology.list_holders(run),
+                    ..build_test_part(id, row_count, &[])
+                });
+                row += row_count;
+            }
+        }
+        parts
+    }
+
+    /// Returns each job of `query`, with those that replace it if it unites several runs and fails.
+    fn cut_jobs(&self, query: &Query) -> Vec<(ScanId, Vec<ScanId>)> {
+        let topology = self.network.topology;
+        let row_seconds = query.unit_seconds.unwrap_or(SMALL_UNIT_SECONDS) / UNIT_ROWS as f64;
+        let parts = self.list_parts(query, row_seconds);
+        let costs = PieceCosts {
+            row_seconds: row_seconds * query.estimate_ratio,
+            merge_seconds: 0.0,
+        };
+        let holders = BTreeSet::from_iter(parts.iter().flat_map(|part| &part.holders));
+        let estimate = Duration::from_secs_f64(query.scan_seconds * query.estimate_ratio);
+        let limit = self.scheduler.get_job_limit(estimate, holders.len());
+        let [limit_rows, fitting_rows] = [limit.cpu_time, topology.max_job_time]
+            .map(|time| (time.as_secs_f64() / costs.row_seconds) as u64);
+        let min_rows = match query.unit_seconds {
+            Some(_) => 1 << (limit_rows * 3 / 2).min(fitting_rows).ilog2(),
+            None => limit_rows.min(fitting_rows),
+        };
+        let affinity = Digest::hash_value("plan", &query.plan);
+        let max_rows = choose_piece_rows(&parts, &costs, min_rows, affinity, |x| x <= fitting_rows);
+        let mut indexes = 0..;
+        let mut build_id = |holders, cpu_seconds| ScanId {
+            index: indexes.next().unwrap(),
+            holders,
+            cpu_seconds: cpu_seconds + JOB_OVERHEAD_SECONDS * topology.step_factor,
+        };
+        let mut jobs = Vec::new();
+        if query.unit_seconds.is_none() {
+            let run_seconds = query.scan_seconds / query.runs.len() as f64;
+            let count = (run_seconds / row_seconds / max_rows as f64).ceil();
+            for run in query
+                .runs
+                .clone()
+                .flat_map(|run| repeat_n(run, count as usize))
+            {
+                jobs.push((
+                    build_id(topology.list_holders(run), run_seconds / count),
+                    Vec::new(),
+                ));
+            }
+            return jobs;
+        }
+        let is_avoided = |node| self.scheduler.is_avoided(node);
+        let parts_by_id = HashMap::<_, _>::from_iter(parts.iter().map(|x| (x.units[0].id, x)));
+        for piece in cut_pieces(&parts, max_rows, affinity, self.id, is_avoided) {
+            let runs = Vec::from_iter(piece.units.chunk_by(|x, y| x.id.lane == y.id.lane));
+            let unite_units = |units: &&[Arc<Unit>]| {
+                PieceUnits::unite(units.iter().map(|unit| parts_by_id[&unit.id].clone()))
+            };
+            let runs = Vec::from_iter(runs.iter().filter(|_| runs.len() > 1).map(unite_units));
+            let mut to_id = |x: PieceUnits| build_id(x.holders, x.row_count as f64 * row_seconds);
+            jobs.push((to_id(piece), runs.into_iter().map(to_id).collect()));
+        }
+        jobs
+    }
+
     async fn prove_answer(self: Arc<Self>, admitted: Arc<(Query, Ticket)>) -> Result<(), RpcError> {
         let ((query, ticket), topology) = (&*admitted, self.network.topology);
-        self.run_task(ticket, TaskKind::Plan, PLAN_SECONDS, 1.0)
-            .await?;
-        let estimate = Duration::from_secs_f64(query.scan_seconds * query.estimate_ratio);
-        let run_count = query.runs.len();
-        let holders = query
-            .runs
-            .clone()
-            .flat_map(|run| topology.list_holders(run));
-        let limit = (self.scheduler).get_piece_limit(estimate, 1.0, &holders.collect());
-        let limit = limit.cpu_time.min(topology.max_job_time);
-        let mut jobs = Vec::new();
-        for run in query.runs.clone() {
-            let part_count = (estimate.div_duration_f64(limit) / run_count as f64).ceil();
-            let cpu_seconds =
-                JOB_OVERHEAD_SECONDS + query.scan_seconds / run_count as f64 / part_count;
-            jobs.extend((0..part_count as u32).map(|part| ScanJob {
-                topology,
-                query: admitted.clone(),
-                id: ScanId {
-                    run,
-                    part,
-                    cpu_seconds,
-                },
-            }));
-        }
-        let descriptions: Vec<_> = jobs.iter().map(Job::describe).collect::<Result<_, _>>()?;
-        let final_step =
-            build_cost(FINAL_SECONDS * (1.0 - *self.network.omitted_final_share.lock()));
+        let step_factor = topology.step_factor;
+        (self.run_task(ticket, TaskKind::Plan, PLAN_SECONDS * step_factor, 1.0)).await?;
+        let ids = self.cut_jobs(query);
+        let child_count = query.unit_seconds.map_or(0, |_| ids.len());
+        let final_seconds = (FINAL_SECONDS + CHILD_SECONDS * child_count as f64) * step_factor;
+        let build_job = |id: &ScanId| ScanJob {
+            topology,
+            query: admitted.clone(),
+            id: id.clone(),
+        };
+        let descriptions = ids.iter().map(|(id, _)| build_job(id).describe());
+        let descriptions: Vec<_> = descriptions.collect::<Result<_, _>>()?;
+        let admitted_share = 1.0 - *self.network.omitted_final_share.lock();
+        let final_step = build_cost(topology, final_seconds * admitted_share);
         (self
             .scheduler
             .admit_jobs(ticket, &descriptions, &[], final_step))
         .await?;
-        join_jobs(
-            jobs.into_iter()
-                .map(|job| self.obtain_job(Arc::new(job)))
-                .collect(),
-        )
-        .await?;
-        self.run_task(ticket, TaskKind::Final, FINAL_SECONDS, 1.0)
-            .await
+        let obtain_job = async |index: usize| {
+            let (start, (id, parts)) = (Instant::now(), &ids[index]);
+            let job = Arc::new(build_job(id));
+            let parts =
+                Vec::from_iter(parts.iter().map(|id| self.obtain_job(build_job(id).into())));
+            match parts.is_empty() {
+                true => self.obtain_job(job).await?,
+                false => (self.obtain_job_or(job, drop, join_jobs(parts).map_ok(drop))).await?,
+            }
+            Ok([start.elapsed().as_secs_f64(), id.cpu_seconds])
+        };
+        let job_seconds = join_jobs((0..ids.len()).map(obtain_job).collect()).await?;
+        (self.run_task(ticket, TaskKind::Final, final_seconds, 1.0)).await?;
+        (self.network.job_seconds.lock()).insert(query.id, job_seconds);
+        Ok(())
     }
 
     async fn run_task(
@@ -370,23 +474,25 @@ impl Node {
         cpu_seconds: f64,
         estimate_ratio: f64,
     ) -> Result<(), RpcError> {
-        let machine_index = usize::from(self.id.cluster.0);
-        if self.network.faults.lock().contains_key(&self.id.cluster.0) {
+        if let Some(Fault::Partitioned | Fault::Stalled) = self.network.get_fault(self.id) {
             return pending().await;
         }
         let topology = self.network.topology;
-        let machine_speed = topology.speed * (1.0 - topology.get_background_share(self.id.cluster));
+        let machine_index = topology.get_machine_index(self.id);
+        let machine_speed = topology.speed * (1.0 - topology.get_background_share(machine_index));
         let execute = |mut entry: TaskEntry, pool: PoolKind| async move {
             let mut threads = self.network.kernels[machine_index].start_threads(pool.is_scan);
-            let (mut remaining_seconds, mut used_time) = (
-                cpu_seconds * topology.get_time_factor(self.id.cluster),
-                Duration::ZERO,
-            );
+            let mut remaining_seconds = cpu_seconds * topology.get_time_factor(machine_index);
+            let (mut used_time, clock) = (Duration::ZERO, Arc::<Mutex<Duration>>::default());
+            let shared_clock = clock.clone();
+            entry
+                .gate
+                .set_cpu_clock(Arc::new(move || *shared_clock.lock()));
             while remaining_seconds > 1e-9 {
-                // As measured: four threads use 1.8 cores, and are 1.6 times as fast as one.
+                // As measured: four threads use 2.9 cores, and are 2.2 times as fast as one.
                 let thread_count = entry.gate.get_thread_count() as f64;
-                let [cores, speed] = [0.42, 0.34].map(|power| thread_count.powf(power));
-                let jitter = topology.get_jitter(self.id.cluster, self.network.start.elapsed());
+                let [cores, speed] = [0.77, 0.57].map(|power| thread_count.powf(power));
+                let jitter = topology.get_jitter(machine_index, self.network.start.elapsed());
                 let share = threads.request_cores(cores) * machine_speed * jitter;
                 let [cores, speed] = [cores, speed].map(|value| value * share);
                 let step_seconds = (remaining_seconds / speed).min(TICK_SECONDS);
@@ -394,12 +500,12 @@ impl Node {
                 remaining_seconds -= step_seconds * speed;
                 used_time += Duration::from_secs_f64(step_seconds * cores);
                 self.network.cpu_seconds.lock()[machine_index] += step_seconds * cores;
-                entry.cpu_time = Some(used_time);
+                (entry.cpu_time, *clock.lock()) = (Some(used_time), used_time);
             }
             drop(entry);
             Ok(((), used_time))
         };
-        let cost = build_cost(cpu_seconds * estimate_ratio);
+        let cost = build_cost(topology, cpu_seconds * estimate_ratio);
         self.scheduler
             .schedule_task(ticket, kind, cost, execute)
             .await
@@ -456,17 +562,20 @@ impl Job for ScanJob {
     }
 
     fn get_id(&self) -> ScanId {
-        self.id
+        self.id.clone()
     }
 
     fn describe(&self) -> Result<JobDescription, RpcError> {
-        let key = Digest::hash_value("job", &(self.query.0.id, self.id.run, self.id.part));
-        let mut holders = self.topology.list_holders(self.id.run);
+        let key = Digest::hash_value("job", &(self.query.0.id, self.id.index));
+        let mut holders = self.id.holders.clone();
         let first_index = usize::from(key.0[0]) % holders.len();
         holders.rotate_left(first_index);
         Ok(JobDescription {
             key,
-            cost: build_cost(self.id.cpu_seconds * self.query.0.estimate_ratio),
+            cost: build_cost(
+                self.topology,
+                self.id.cpu_seconds * self.query.0.estimate_ratio,
+            ),
             holders,
             fallbacks: Vec::new(),
         })
@@ -492,14 +601,27 @@ impl Job for ScanJob {
             *refusal_count += 1;
             return Err(RpcError::not_found("the node has not copied the rows"));
         }
-        let (query, ticket) = &*self.query;
-        let task = node.run_task(
-            ticket,
-            Self::KIND,
-            self.id.cpu_seconds,
-            query.estimate_ratio,
-        );
-        task.await.map(Arc::new)
+        let (key, rank) = (self.describe()?.key, node.scheduler.get_rank(&self.query.1));
+        let (is_cached, worker) = (self.query.0.unit_seconds.is_some(), node.clone());
+        let prove = async move {
+            let (query, ticket) = &*self.query;
+            (worker.run_task(
+                ticket,
+                Self::KIND,
+                self.id.cpu_seconds,
+                query.estimate_ratio,
+            ))
+            .await
+        };
+        match is_cached {
+            true => {
+                (node
+                    .pieces
+                    .get_or_compute(key, rank, prove.map_ok(|()| ((), 1))))
+                .await
+            }
+            false => prove.await.map(Arc::new),
+        }
     }
 
     async fn check(
@@ -513,9 +635,12 @@ impl Job for ScanJob {
             sleep(delay).await;
         }
         if worker != node.id {
-            node.run_task(&self.query.1, TaskKind::Check, CHECK_SECONDS, 1.0)
-                .await?;
+            let cpu_seconds = CHECK_SECONDS * self.topology.check_factor;
+            (node.run_task(&self.query.1, TaskKind::Check, cpu_seconds, 1.0)).await?;
         }
-        Ok(())
+        match node.network.get_fault(worker) {
+            Some(Fault::Forging) => Err(JobError::Forged("the proof is invalid".into())),
+            _ => Ok(()),
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! The machines of a simulated network, each of which is one cluster, and the rows that they hold.
+//! The clusters and machines of a simulated network, and the rows that they hold.
 
 use std::time::Duration;
 
@@ -8,8 +8,11 @@ use super::network::THREAD_COUNT;
 
 #[derive(Clone, Copy)]
 pub struct Topology {
-    pub machine_count: u16,
-    nodes_per_machine: u16,
+    cluster_count: u16,
+    nodes_per_cluster: u16,
+    /// Whether each node has its own cores, and is as far from its cluster's other nodes as from any.
+    /// Otherwise a cluster is one machine.
+    has_separate_nodes: bool,
     coordinator_count: u16,
     /// The number of nodes that store one run.
     holder_count: u16,
@@ -26,12 +29,18 @@ pub struct Topology {
     pub memory_bytes: u64,
     /// The estimate of the longest job that fits a node's memory.
     pub max_job_time: Duration,
+    /// The CPU time of planning and final steps, and that of checks, over the default.
+    pub step_factor: f64,
+    pub check_factor: f64,
+    /// The memory of a job for each second of its estimate.
+    pub bytes_per_second: f64,
 }
 
 impl Topology {
     pub const TEN_MACHINES: Self = Self {
-        machine_count: 10,
-        nodes_per_machine: 1,
+        cluster_count: 10,
+        nodes_per_cluster: 1,
+        has_separate_nodes: false,
         coordinator_count: 10,
         holder_count: 4,
         replicated_run_count: 0,
@@ -41,44 +50,70 @@ impl Topology {
         has_jitter: false,
         memory_bytes: 8 << 30,
         max_job_time: Duration::MAX,
+        step_factor: 1.0,
+        check_factor: 1.0,
+        bytes_per_second: 5e8,
     };
 
     pub const TEN_SHARED_MACHINES: Self = Self {
-        nodes_per_machine: 3,
+        nodes_per_cluster: 3,
         coordinator_count: 30,
         holder_count: 6,
         ..Self::TEN_MACHINES
     };
 
     pub const SIXTY_MACHINES: Self = Self {
-        machine_count: 60,
-        nodes_per_machine: 5,
+        cluster_count: 60,
+        nodes_per_cluster: 5,
         coordinator_count: 28,
         holder_count: 8,
         replicated_run_count: 4,
         speed: 0.7,
-        busy_machine_count: 0,
-        time_factors: [1.0; 3],
-        has_jitter: false,
         memory_bytes: 1_536 << 20,
         max_job_time: Duration::from_millis(600),
+        ..Self::TEN_MACHINES
     };
 
+    /// Setup K. Its CPU times are those of its slow cores.
+    pub const THREE_HUNDRED_NODES: Self = Self {
+        has_separate_nodes: true,
+        replicated_run_count: 1,
+        speed: 0.85,
+        has_jitter: true,
+        memory_bytes: 4 << 30,
+        max_job_time: Duration::from_millis(5_200),
+        step_factor: 3.0,
+        check_factor: 1.4,
+        bytes_per_second: 2.5e8,
+        ..Self::SIXTY_MACHINES
+    };
+
+    pub fn count_machines(self) -> usize {
+        let last_node = self.get_node(self.cluster_count * self.nodes_per_cluster - 1);
+        self.get_machine_index(last_node) + 1
+    }
+
+    pub fn get_machine_index(self, node: NodeId) -> usize {
+        let index = node.index * u16::from(self.has_separate_nodes);
+        usize::from(index * self.cluster_count + node.cluster.0)
+    }
+
     pub fn count_cores(self) -> f64 {
-        f64::from(self.machine_count) * THREAD_COUNT as f64 * self.speed
+        self.count_machines() as f64 * THREAD_COUNT as f64 * self.speed
     }
 
     pub fn count_faulty_clusters(self) -> usize {
-        usize::from(self.machine_count / 10)
+        usize::from(self.cluster_count / 10)
     }
 
-    pub fn get_background_share(self, machine: ClusterId) -> f64 {
-        let is_busy = machine.0 >= self.machine_count - self.busy_machine_count;
+    pub fn get_background_share(self, machine_index: usize) -> f64 {
+        let is_busy = machine_index + usize::from(self.busy_machine_count) >= self.count_machines();
         if is_busy { 0.9 } else { 0.0 }
     }
 
-    /// Returns the share of its speed that `machine` has at `time`. See `journal/setup-m.md`.
-    pub fn get_jitter(self, machine: ClusterId, time: Duration) -> f64 {
+    /// Returns the share of its speed that a machine has at `time`. See `journal/setup-m.md`.
+    pub fn get_jitter(self, machine_index: usize, time: Duration) -> f64 {
+        let machine = ClusterId(machine_index as u16);
         match Digest::hash_value("jitter", &(machine, time.as_secs() / 2)).0[0] {
             0..10 if self.has_jitter => 0.2,
             10..40 if self.has_jitter => 0.5,
@@ -86,25 +121,27 @@ impl Topology {
         }
     }
 
-    pub fn get_time_factor(self, machine: ClusterId) -> f64 {
-        self.time_factors[usize::from(machine.0) % self.time_factors.len()]
+    pub fn get_time_factor(self, machine_index: usize) -> f64 {
+        self.time_factors[machine_index % self.time_factors.len()]
     }
 
     /// Consecutive positions are on different machines.
     fn get_node(self, position: u16) -> NodeId {
         NodeId {
-            cluster: ClusterId(position % self.machine_count),
-            index: position / self.machine_count % self.nodes_per_machine,
+            cluster: ClusterId(position % self.cluster_count),
+            index: position / self.cluster_count % self.nodes_per_cluster,
         }
     }
 
     pub fn list_nodes(self) -> Vec<NodeId> {
-        let positions = 0..self.machine_count * self.nodes_per_machine;
+        let positions = 0..self.cluster_count * self.nodes_per_cluster;
         positions.map(|x| self.get_node(x)).collect()
     }
 
     pub fn list_coordinators(self) -> Vec<NodeId> {
-        Vec::from_iter((0..self.coordinator_count).map(|x| self.get_node(x)))
+        // As in a real network, few of a run's holders are coordinators.
+        let stride = 1 + self.cluster_count * u16::from(self.has_separate_nodes);
+        Vec::from_iter((0..self.coordinator_count).map(|x| self.get_node(stride * x)))
     }
 
     pub fn list_holders(self, run: u16) -> Vec<NodeId> {
