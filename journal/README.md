@@ -86,6 +86,7 @@ Each file records one decision: the problem, the options with their measurements
 - [Release 0.2.0 at setup H](release-0.2.0-benchmarks.md)
 - [Reserving the lanes of a load](reservations.md)
 - [Loading files without duplicates](resumable-loads.md)
+- [Loads are records in the ledger](load-records.md)
 - [Retention and finished loads](retention.md)
 - [Rewrites](rewrites.md)
 - [Review of compaction, and of the client's checks of forks](rewrites-review.md)

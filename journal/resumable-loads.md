@@ -1,5 +1,7 @@
 # Loading files without duplicates
 
+[Load records](load-records.md) have since replaced the look-up of a load by its id. The two passes remain.
+
 ## Problem
 
 Tables are append-only, so a load that stops halfway cannot be undone. The user's next step is to run

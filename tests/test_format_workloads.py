@@ -15,7 +15,7 @@ from support.format_workloads import (
     QUERIES,
     UNSETTLED_ANSWER_COUNT,
 )
-from support.network import wait_until
+from support.network import User, wait_until
 from support.payments import wait_for_settlement
 from support.stored_networks import continue_stored_clock, run_stored_network, verify_saved_answers
 
@@ -58,7 +58,7 @@ def test_stored_network_keeps_its_answers_loads_and_vouchers(
         assert read_credits(network)["writer"] == stored_credits["writer"]
 
         # The stored loads prevent duplicates.
-        owner.run_command("load", "bookings", directory / "bookings")
+        owner.run_command("load", "bookings", directory / "bookings/port=DEHAM")
         owner.run_command("load", "moves", directory / "moves.csv")
         owner.run_command("load", "--upsert", "quotes", directory / "quotes.csv")
         wait_until(lambda: CALL_SEGMENT_COUNT in read_merged_segment_counts(network, "calls"))
@@ -73,6 +73,25 @@ def test_stored_network_keeps_its_answers_loads_and_vouchers(
             if re.search(r"\b(fees|quotes)\b", QUERIES[name].sql):
                 assert run_query(network, QUERIES[name]) == expected[name]
 
+        check_unrecorded_loads(owner, directory)
+
         network.writer.run_sql("INSERT INTO orders VALUES (4)")
         owner.refresh_state()
         assert owner.query_rows(QUERIES["orders"].sql) == [[1], [3], [4]]
+
+
+def check_unrecorded_loads(owner: User, directory: Path) -> None:
+    """The stored loads of `bookings` have two rows each, and one has no record yet."""
+    owner.run_sql("ALTER TABLE bookings ADD note INT")
+    # Only the id of format 5 shows that these are the rows of a stored load.
+    path = directory / "bookings/port=NLRTM/year=2024/part-0.csv"
+    assert "2 skipped" in owner.run_command("load", "bookings", path).stderr
+    # Release 0.5 may have loaded this file with other flags, before `note` was a column.
+    path = path.with_name("other.csv")
+    path.write_text("teu,note\n8,1\n9,1\n")
+    error = owner.run_command("load", "bookings", path, expected_code=2).stderr
+    assert "use --mark-loaded if it was loaded, or --assume-new" in error
+    assert "2 rows saved" in owner.run_command("load", "--assume-new", "bookings", path).stderr
+    path.write_text("teu\n1\n2\n3\n")
+    assert "3 rows saved" in owner.run_command("load", "bookings", path).stderr
+    assert owner.query_rows("SELECT count(*) FROM bookings") == [[11]]

@@ -1,8 +1,8 @@
 """Random histories of loads into a table with a primary key, compared with a model.
 
 The invariant: `load` without `--upsert` skips a row exactly if an earlier run of the same file has
-confirmed it and that version has not expired, whether it is live or deleted. Any other row is
-saved, is skipped as equal to the live row of its key, or fails the load before it saves anything.
+confirmed it, whether it is live, deleted or expired. Any other row is saved,
+is skipped as equal to the live row of its key, or fails the load before it saves anything.
 
 `KEYED_LOAD_SEEDS=0..20` runs other histories.
 """
@@ -32,8 +32,6 @@ OLD_AGE_DAYS, SHORT_RETENTION_DAYS, LONG_RETENTION_DAYS = 50, 30, 90
 class Row:
     amount: int
     note: int | None
-    # The file whose load added the key, or None for an INSERT.
-    source: Path | None = field(default=None, compare=False)
 
 
 @dataclass
@@ -43,10 +41,7 @@ class InputFile:
     batches: list[dict[int, Row]]
     own_keys: range
     confirmed_batch_count: int = 0
-    # The keys whose confirmed version has not expired.
     confirmed_keys: set[int] = field(default_factory=set)
-    # The deletions of each key before the last run that confirmed a row.
-    deletion_counts: dict[int, int] = field(default_factory=dict)
 
 
 @pytest.fixture(scope="module")
@@ -62,7 +57,6 @@ class History:
         self.today = datetime.now(UTC).date()
         self.files: list[InputFile] = []
         self.live_rows: dict[int, Row] = {}
-        self.deleted_sources: dict[int, list[Path | None]] = {}
         self.has_note, self.has_long_retention = True, False
         self.run_sql(f"""
             CREATE TABLE $t (id INT PRIMARY KEY, day DATE NOT NULL, amount INT, note INT,
@@ -82,7 +76,7 @@ class History:
 
     def save_row(self, key: int, row: Row) -> None:
         if not self.is_expired(key):
-            self.live_rows[key] = replace(row, source=self.live_rows.get(key, row).source)
+            self.live_rows[key] = row
 
     def create_file(self) -> InputFile:
         path, generator = self.directory / f"{len(self.files)}.csv", self.generator
@@ -96,7 +90,7 @@ class History:
         batches, lines = [], ["id,day,amount,note"]
         for index in range(batch_count):
             amounts = {key: int(generator.random() < 0.1) for key in keys[index::batch_count]}
-            batches.append({key: Row(amount, 7, path) for key, amount in amounts.items()})
+            batches.append({key: Row(amount, 7) for key, amount in amounts.items()})
             while batch_count > 1 and len(amounts) < BATCH_ROWS:
                 amounts[next(own_keys)] = 0
             lines += (f"{key},{self.format_day(key)},{x},7" for key, x in amounts.items())
@@ -113,14 +107,8 @@ class History:
         assert remainder == 0
         return int(batch_count)
 
-    def may_be_withdrawn(self, file: InputFile, key: int) -> bool:
-        """Return whether only other files had the deleted versions from the confirmed one on."""
-        sources = self.deleted_sources[key]
-        first_index = min(file.deletion_counts.get(key, 0), len(sources) - 1)
-        return file.path not in sources and None not in sources[first_index:]
-
     def load_file(self, file: InputFile, *, is_upsert: bool, is_killed: bool) -> None:
-        writes, errors, allowed_errors = [], [], []
+        writes, errors = [], []
         for index, batch in enumerate(file.batches):
             for key, row in batch.items():
                 row = row if self.has_note else replace(row, note=None)
@@ -130,8 +118,6 @@ class History:
                     writes.append((index, key, row))
                 elif not is_confirmed and live_row != row:
                     errors.append("already exists")
-                elif not live_row and self.may_be_withdrawn(file, key):
-                    allowed_errors.append("have since been deleted")
         flags = ["--upsert"] * is_upsert + ["--ignore-extra-columns", "--timeout", TIMEOUT_SECONDS]
         is_killed &= bool(file.own_keys) and file.confirmed_batch_count < len(file.batches)
         with self.owner.start_command("load", *flags, self.table, file.path) as process:
@@ -147,16 +133,13 @@ class History:
         print(f"load {file} {is_upsert=} {is_killed=}: {process.returncode} {report}")
         if process.returncode > 0:
             assert process.returncode == 2, report
-            assert any(message in report for message in errors + allowed_errors), report
+            assert any(message in report for message in errors), report
             return
         assert not errors
         batch_count = self.count_saved_batches(file) if file.own_keys else 1
         assert batch_count == len(file.batches) or process.returncode < 0
         file.confirmed_batch_count = batch_count
-        keys = {key for x in file.batches[:batch_count] for key in x if not self.is_expired(key)}
-        if is_upsert or not keys <= file.confirmed_keys:
-            file.deletion_counts = {key: len(x) for key, x in self.deleted_sources.items()}
-        file.confirmed_keys |= keys
+        file.confirmed_keys |= {key for batch in file.batches[:batch_count] for key in batch}
         for index, key, row in writes:
             if index < batch_count:
                 self.save_row(key, row)
@@ -187,7 +170,7 @@ class History:
         keys = self.generator.sample(SHARED_KEYS, 3)
         self.run_sql(f"DELETE FROM $t WHERE id IN {tuple(keys)}")
         for key in self.live_rows.keys() & keys:
-            self.deleted_sources.setdefault(key, []).append(self.live_rows.pop(key).source)
+            del self.live_rows[key]
 
     def change_columns(self) -> None:
         self.run_sql(f"ALTER TABLE $t {'DROP note' if self.has_note else 'ADD note INT'}")
@@ -201,10 +184,6 @@ class History:
         self.run_sql(f"ALTER TABLE $t CONSENT TO {option}; ALTER TABLE $t SET {option}")
         for key in filter(self.is_expired, OLD_KEYS):
             self.live_rows.pop(key, None)
-            self.deleted_sources.pop(key, None)
-            for file in self.files:
-                file.confirmed_keys.discard(key)
-                file.deletion_counts.pop(key, None)
 
     def check_rows(self) -> None:
         note = "note" if self.has_note else "NULL"

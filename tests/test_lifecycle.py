@@ -136,19 +136,16 @@ def test_file_whose_field_fills_another_column_loads_once(
 def test_rows_that_differ_only_in_an_added_column_are_never_dropped(
     owner: User, tmp_path: Path
 ) -> None:
-    def load_file(text: str, expected_code: int = 0) -> str:
+    def load_file(text: str) -> None:
         (path := tmp_path / "rows.csv").write_text(text)
-        return owner.run_command("load", "exports", path, expected_code=expected_code).stderr
+        owner.run_command("load", "exports", path)
 
     owner.run_sql("CREATE TABLE exports (id INT)")
     load_file("id\n1\n")
     owner.run_sql("ALTER TABLE exports ADD b INT")
-    message = load_file("id,b\n1,7\n", expected_code=2)
-    assert "--allow-duplicates" in message
-    assert "--ignore-extra-columns" in message
-    for text in ["id\n2\n", "id,b\n2,7\n", "id,b\n2,8\n", "id,b\n2,7\n"]:
+    for text in ["id,b\n1,7\n", "id\n2\n", "id,b\n2,7\n", "id,b\n2,8\n", "id,b\n2,7\n"]:
         load_file(text)
-    expected = [[1, None], [2, 7], [2, 8], [2, None]]
+    expected = [[1, 7], [1, None], [2, 7], [2, 8], [2, None]]
     assert owner.query_rows("SELECT * FROM exports ORDER BY 1, 2") == expected
 
 

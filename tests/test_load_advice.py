@@ -99,41 +99,6 @@ def test_stream_saves_the_rows_before_another_writer_or_a_total(owner: User) -> 
     assert_has_ids(owner, "prefix", range(1, 5))
 
 
-def test_rows_that_an_earlier_release_skipped_do_not_repeat_a_load(
-    owner: User, tmp_path: Path
-) -> None:
-    owner.run_sql("CREATE TABLE reread (a TEXT, b TEXT)")
-    path = tmp_path / "rows.csv"
-    path.write_text("a,b\nx,y\n")
-    owner.run_command("load", "reread", path)
-    path.write_text('a,b\nx,y\n"",""\n')
-    assert "release 0.2" in owner.run_command("load", "reread", path, expected_code=2).stderr
-
-
-@pytest.mark.parametrize(
-    ("table", "columns", "earlier_reading", "content", "flag"),
-    [
-        ("forced", "id INT, a TEXT", "id,a\n1,\n", 'id,a\n"1",""\n', "--quoted-empty=text"),
-        ("nulls", "id INT", "id\n1\n2\n", "id\n1\n\n2\n", "--empty-rows=null"),
-    ],
-)
-def test_flag_that_release_0_2_did_not_need_does_not_repeat_a_load(
-    owner: User,
-    tmp_path: Path,
-    table: str,
-    columns: str,
-    earlier_reading: str,
-    content: str,
-    flag: str,
-) -> None:
-    owner.run_sql(f"CREATE TABLE {table} ({columns})")
-    path = tmp_path / "rows.csv"
-    path.write_text(earlier_reading)
-    owner.run_command("load", table, path)
-    path.write_text(content)
-    assert "release 0.2" in owner.run_command("load", flag, table, path, expected_code=2).stderr
-
-
 def test_interrupted_commands_exit_with_4(owner: User) -> None:
     for arguments in (["sql"], ["load", "--create", "never_created", "-"]):
         with owner.start_command(*arguments) as process:
@@ -145,14 +110,19 @@ def test_interrupted_commands_exit_with_4(owner: User) -> None:
             assert process.wait(TIMEOUT_SECONDS) == 4
 
 
-def test_file_that_release_0_1_read_differently_is_skipped(tmp_path: Path) -> None:
+def test_file_that_release_0_1_read_differently_needs_its_mark(
+    tmp_path: Path,
+) -> None:
     extract_archive("format-1-network", tmp_path)
     extract_archive("format-1", tmp_path, "./network/prover.key")
     # The stored network has these rows with NULL for each empty text.
     path = tmp_path / "moves.csv"
     path.write_text(format_moves(range(9_500, 10_600), 12_300).replace(",,F", ',"",F'))
     with run_stored_network(tmp_path) as network:
-        assert "1100 skipped" in network.owner.run_command("load", "moves", path).stderr
+        command = "load", "moves", path
+        assert "--mark-loaded" in network.owner.run_command(*command, expected_code=2).stderr
+        network.owner.run_command(*command, "--mark-loaded")
+        assert "1100 skipped" in network.owner.run_command(*command).stderr
         # That release read an INT96 modulo 2^64 nanoseconds, which gives the same rows again.
         table = csv.read_csv(path, convert_options=csv.ConvertOptions(strings_can_be_null=True))
         period = timedelta(microseconds=2**64 // 1_000 + 1)
@@ -160,7 +130,7 @@ def test_file_that_release_0_1_read_differently_is_skipped(tmp_path: Path) -> No
         table = table.drop_columns("left_at").append_column("left_at", [times])
         pq.write_table(table, path, use_deprecated_int96_timestamps=True, store_schema=False)
         error = network.owner.run_command("load", "moves", path, expected_code=2).stderr
-        assert "release 0.1 already loaded this file" in error
+        assert "releases before 0.4 read some files differently" in error
 
 
 def test_empty_line_of_one_column_is_null_or_an_error(owner: User) -> None:

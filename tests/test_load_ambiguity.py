@@ -86,7 +86,7 @@ def test_file_whose_footer_was_saved_is_not_added_again(owner: User, tmp_path: P
     path.write_text("port\nNLRTM\nDEHAM\n(2 rows)\n")
     owner.run_command("load", "--create", "--shell-lines=keep", "ports", path)
     result = owner.run_command("load", "--shell-lines=skip", "ports", path, expected_code=2)
-    assert "an earlier load had these rows" in result.stderr
+    assert "these flags read other values" in result.stderr
 
 
 def test_names_with_different_symbols_share_no_column(owner: User, tmp_path: Path) -> None:

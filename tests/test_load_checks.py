@@ -142,14 +142,10 @@ def test_relative_path_in_a_linked_partition_keeps_its_key(
     (directory := tmp_path / "port=NLRTM").symlink_to(tmp_path / "data")
     owner.run_command("load", "linked", directory / "bay=7/1.json")
     monkeypatch.chdir(directory)
-    # Like release 0.4, a command with a stale PWD does not know the link.
-    owner.run_command("load", "linked", "bay=7/2.json")
     monkeypatch.setenv("PWD", str(directory))
-    owner.run_command("load", "linked", "bay=7/1.json")
-    for flags in ([], ["--dry-run"]):
-        error = owner.run_command("load", *flags, "linked", "bay=7/2.json", expected_code=2).stderr
-        assert 'without the key "port=NLRTM"' in error
-    assert owner.query_rows("SELECT * FROM linked ORDER BY 1") == [[1, "NLRTM", 7], [2, None, 7]]
+    owner.run_command("load", "linked", "bay=7")
+    expected = [[1, "NLRTM", 7], [2, "NLRTM", 7]]
+    assert owner.query_rows("SELECT * FROM linked ORDER BY 1") == expected
 
 
 def test_advice_for_an_interrupted_copy_of_a_partition_adds_each_row_once(
@@ -227,11 +223,10 @@ def test_grown_file_repeats_no_row(
     owner.run_sql(f"CREATE TABLE {table} (id INT, a TEXT)")
     owner.run_command("load", table, path)
     path.write_text(text := text.replace("|", ""))
-    for flags in ([], ["--dry-run"]):
-        assert (
-            "--feed NAME" in owner.run_command("load", *flags, table, path, expected_code=2).stderr
-        )
-    owner.run_command("load", "--feed=log", table, path)
+    flags = ["--keep-truncated-row"] * (table == "grown_value")
+    for mode in ([], ["--dry-run"], ["--feed=log"]) * len(flags):
+        assert flags[0] in owner.run_command("load", *mode, table, path, expected_code=2).stderr
+    owner.run_command("load", *flags, table, path)
     path.write_text(text + "4,4\n")
     owner.run_command("load", "--feed=log", table, path)
     assert owner.query_rows(f"SELECT id FROM {table} ORDER BY 1") == [[x] for x in expected]
@@ -240,10 +235,9 @@ def test_grown_file_repeats_no_row(
 def test_grown_file_repeats_no_row_after_an_empty_export(owner: User, tmp_path: Path) -> None:
     owner.run_sql("CREATE TABLE emptied (id INT)")
     path = tmp_path / "export.csv"
-    for text, code in [("id\n1\n", 0), ("id\n", 0), ("id\n1\n2\n", 2)]:
+    for text in ("id\n1\n", "id\n", "id\n1\n2\n"):
         path.write_text(text)
-        owner.run_command("load", "emptied", path, expected_code=code)
-    owner.run_command("load", "--feed=log", "emptied", path)
+        owner.run_command("load", "emptied", path)
     assert owner.query_rows("SELECT id FROM emptied ORDER BY 1") == [[1], [2]]
 
 
@@ -253,8 +247,7 @@ def test_grown_file_repeats_no_row_after_a_kept_total(owner: User, tmp_path: Pat
     (path := tmp_path / "export.csv").write_text(text)
     owner.run_command("load", "--keep-total-row", "totalled", path)
     path.write_text(text + "".join(f"{index},a,5\n" for index in range(5, 41)))
-    assert "has grown" in owner.run_command("load", "totalled", path, expected_code=2).stderr
-    owner.run_command("load", "--feed=log", "totalled", path)
+    owner.run_command("load", "totalled", path)
     assert owner.query_rows("SELECT count(*), count(DISTINCT id) FROM totalled") == [[40, 40]]
 
 
@@ -266,10 +259,7 @@ def test_grown_file_repeats_no_row_after_its_field_gets_a_column(
     owner.run_command("load", "--ignore-extra-columns", "widened", path)
     owner.run_sql("ALTER TABLE widened ADD extra INT")
     path.write_text("id,extra\n1,1\n2,2\n")
-    for flags in ([], ["--feed=log"]):
-        error = owner.run_command("load", *flags, "widened", path, expected_code=2).stderr
-        assert "in its first 1 rows: a load before an ALTER TABLE" in error
-    owner.run_command("load", "--feed=log", "--ignore-extra-columns", "widened", path)
+    owner.run_command("load", "--feed=log", "widened", path)
     assert owner.query_rows("SELECT * FROM widened ORDER BY 1") == [[1, None], [2, 2]]
 
 
@@ -299,8 +289,8 @@ def test_advice_for_a_file_that_grows_during_its_load_adds_each_row_once(
             file.write(f"{row_count}\n")
         process.send_signal(signal.SIGINT)
         error = process.communicate()[1]
-    assert process.returncode == 0 or "--feed NAME adds only the missing ones" in error
-    owner.run_command("load", "--feed=log", "busy_log", path)
+    assert process.returncode == 0 or "the same command again adds only the missing" in error
+    owner.run_command("load", "busy_log", path)
     expected = [[row_count + 1, sum(range(row_count + 1))]]
     assert owner.query_rows("SELECT count(*), sum(id) FROM busy_log") == expected
 
@@ -342,7 +332,7 @@ def test_other_table_of_the_same_name_keeps_a_grown_file_known(owner: User, tmp_
         owner.run_sql("DROP TABLE undropped")
     first_id = min(row[1] for row in owner.query_rows("SHOW DROPPED TABLES"))
     owner.run_sql(f"UNDROP TABLE undropped WITH (table_id = {first_id})")
-    assert "has grown" in owner.run_command(*command, expected_code=2).stderr
+    assert "1 row saved, 1 skipped" in owner.run_command(*command).stderr
 
 
 def test_replaced_file_is_added_in_full(owner: User, tmp_path: Path) -> None:
@@ -394,10 +384,10 @@ def test_grown_file_blocks_no_directory_and_no_refresh(owner: User, tmp_path: Pa
         owner.run_command("load", table, tmp_path)
     owner.run_sql("DELETE FROM refreshed")
     write_files(tmp_path, {"1.csv": "id\n1\n2\n", "2.csv": "id\n3\n"})
-    owner.run_command("load", "--feed=all", "refreshed", tmp_path / "1.csv")
+    owner.run_command("load", "--assume-new", "refreshed", tmp_path / "1.csv")
     owner.run_command("load", "logs", tmp_path)
     assert owner.query_rows("SELECT id FROM refreshed ORDER BY 1") == [[1], [2]]
-    assert owner.query_rows("SELECT DISTINCT id FROM logs ORDER BY 1") == [[1], [2], [3]]
+    assert owner.query_rows("SELECT id FROM logs ORDER BY 1") == [[1], [2], [3]]
 
 
 @pytest.mark.parametrize("partial_line", ["", "2"])

@@ -214,20 +214,6 @@ def test_spark_types_follow_its_schema(owner: User, tmp_path: Path) -> None:
     ]
 
 
-def test_file_that_release_0_3_misread_is_not_added_again(owner: User, tmp_path: Path) -> None:
-    owner.run_sql("CREATE TABLE misread (x DECIMAL(12, 9), id INT)")
-    path, earlier_path = tmp_path / "rows.parquet", tmp_path / "earlier.csv"
-    for frame, earlier_row in [
-        (pd.DataFrame({"x": np.array([0.1], "float16"), "id": [1]}), "0.099975586,1"),
-        (pd.DataFrame({"x": [2]}, index=pd.RangeIndex(1, name="id")), "2,"),
-    ]:
-        frame.to_parquet(path)
-        earlier_path.write_text(f"x,id\n{earlier_row}\n")
-        owner.run_command("load", "misread", earlier_path)
-        error = owner.run_command("load", "misread", path, expected_code=2).stderr
-        assert "an earlier load had these rows" in error
-
-
 def test_file_without_a_column_of_the_table_is_an_error(owner: User, tmp_path: Path) -> None:
     path, flags = tmp_path / "rows.parquet", ["--ignore-extra-columns", "--allow-missing-columns"]
     pq.write_table(pa.table({"after": [{"id": 1}]}), path)

@@ -97,10 +97,10 @@ def test_file_that_was_loaded_without_its_keys_is_not_added_again(
 ) -> None:
     write_files(tmp_path, {"port=A/0.csv": "teu\n5\n"})
     owner.run_sql(f"CREATE TABLE {table} ({columns})")
-    # Release 0.3 computed the same load id.
     owner.run_command("load", "--no-partitions", "--allow-missing-columns", table, tmp_path)
-    result = owner.run_command("load", "--ignore-extra-columns", table, tmp_path, expected_code=2)
-    assert "without partition keys" in result.stderr
+    # With a column for the key, the rows differ from the loaded ones.
+    code = 2 * (table == "wide")
+    owner.run_command("load", "--ignore-extra-columns", table, tmp_path, expected_code=code)
     assert owner.query_rows(f"SELECT teu FROM {table}") == [[5]]
 
 
@@ -122,7 +122,6 @@ def test_load_refuses_a_partition_key_that_the_table_lacks(owner: User, tmp_path
     write_files(tmp_path, {"port=NLRTM/bucket/0.csv": "weight\n2\n"})
     assert '"port=NLRTM"' in owner.run_command("load", "arrivals", tmp_path, expected_code=2).stderr
     assert owner.query_rows("SELECT * FROM arrivals") == []
-    # This load has the id that release 0.5 gave the directory's.
     report = owner.run_command("load", "arrivals", tmp_path / "port=NLRTM/bucket").stderr
     assert '"port=NLRTM" is not read as a partition' in report
     for flag in ("--ignore-extra-columns", "--no-partitions"):
@@ -166,35 +165,6 @@ def test_rows_and_keys_alone_identify_a_file(
         expected = sorted([n] for _, n in loaded)
         owner.refresh_state()
         assert owner.query_rows(f"SELECT n FROM {table} ORDER BY 1") == expected, step
-
-
-@pytest.mark.parametrize(("table", "inner_path"), [("old_flat", ""), ("old_nested", "port=A/")])
-def test_load_of_release_0_4_belongs_to_one_partition(
-    owner: User, tmp_path: Path, table: str, inner_path: str
-) -> None:
-    def write_run(directory: str) -> None:
-        write_files(tmp_path, {f"{directory}/out/{inner_path}0.csv": "n\n1\n"})
-
-    def load_directory(user: User, name: str, expected_code: int = 0) -> str:
-        arguments = "load", "--ignore-extra-columns", table, tmp_path / name
-        return user.run_command(*arguments, expected_code=expected_code).stderr
-
-    owner.run_sql(f"CREATE TABLE {table} (n INT{', port TEXT' * bool(inner_path)})")
-    for directory in ("runs/a/run=1", "runs/b/run=7"):
-        write_run(directory)
-    # Without the flag, the ids omit these keys, as in release 0.4, which left no record.
-    copy_user(owner, f"{table}_earlier").run_command("load", table, *tmp_path.glob("runs/*/*"))
-    write_run("unloaded/run=9")
-    owner.run_command("load", "--dry-run", "--ignore-extra-columns", table, tmp_path / "unloaded")
-    assert load_directory(owner, "runs").count("0 rows saved") == 2
-    write_run("runs/a/run=2")
-    other = copy_user(owner, table)
-    assert 'without the key of "run=1"' in load_directory(other, "runs", expected_code=2)
-    assert load_directory(owner, "runs").count("0 rows saved") == 2
-    shutil.rmtree(tmp_path / "runs/a")
-    write_run("runs/a/run=3")
-    assert load_directory(owner, "runs").count("0 rows saved") == 1
-    assert owner.query_rows(f"SELECT count(*) FROM {table}") == [[4]]
 
 
 def test_partition_of_a_keyed_table_takes_no_other_load(owner: User, tmp_path: Path) -> None:

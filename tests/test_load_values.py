@@ -51,10 +51,6 @@ def test_null_flag_applies_to_numbers(owner: User, tmp_path: Path, suffix: str) 
     path, table = write_numbers(tmp_path / f"rows.{suffix}", [-999, 1.5]), f"null_{suffix}"
     owner.run_command("load", "--create", "--null=-999", table, path)
     assert owner.query_rows(f"SELECT x FROM {table} ORDER BY 1") == [["1.5"], [None]]
-    # Release 0.2 ignored the flag, so this is its load of the file.
-    owner.run_command("load", table, write_numbers(path, [-999, 2]))
-    result = owner.run_command("load", "--null=-999", table, path, expected_code=2)
-    assert "release 0.2" in result.stderr
 
 
 @pytest.mark.parametrize("suffix", ["jsonl", "parquet"])

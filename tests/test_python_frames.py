@@ -143,21 +143,6 @@ def test_forked_worker_drops_an_inherited_connection(owner: User) -> None:
         connection.query("SHOW TABLES", timeout=TIMEOUT_SECONDS)
 
 
-def test_frame_that_release_0_2_saved_as_dates_is_not_added_again(
-    connection: tallyhouse.Connection,
-) -> None:
-    connection.query("CREATE TABLE upgraded (seen TIMESTAMP)", timeout=TIMEOUT_SECONDS)
-    first, second = date(2027, 1, 7), datetime(2027, 1, 8, 9, 30)
-    connection.append("upgraded", {"seen": [first, second.date()]}, allow_duplicates=False)
-    with pytest.raises(tallyhouse.InvalidRequestError, match=r"release 0\.2"):
-        connection.append("upgraded", {"seen": [first, second]}, allow_duplicates=False)
-    for expected in (3, 0):
-        receipt = connection.append(
-            "upgraded", {"seen": [first, first, second]}, allow_duplicates=False
-        )
-        assert receipt.added_row_count == expected
-
-
 def test_append_invents_no_dates(connection: tallyhouse.Connection) -> None:
     connection.query("CREATE TABLE mixed (seen TIMESTAMP)", timeout=TIMEOUT_SECONDS)
     day, time = date(2024, 1, 1), datetime(2024, 1, 2, 5)

@@ -1,11 +1,12 @@
 """A file's rows are saved once, whatever flags, directories and feeds its commands have."""
 
 from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
-from support.files import list_leaf_directories
+from support.files import copy_user, list_leaf_directories
 from support.id_files import KEYED_COLUMNS, SKIP_FLAG, read_ids, write_ids
 from support.known_issues import run_small_network
 from support.network import Network, User, wait_until
@@ -172,3 +173,177 @@ def test_other_flag_restores_no_deleted_row(
     owner.run_sql(f"DELETE FROM {table} WHERE id = 2")
     owner.run_command("load", flags[1], table, path)
     assert read_ids(owner, table) == [1]
+
+
+def test_moved_keyed_file_restores_no_row_from_another_state_dir(
+    owner: User, tmp_path: Path
+) -> None:
+    owner.run_sql(f"CREATE TABLE moved {KEYED_COLUMNS}")
+    owner.run_command("load", "moved", write_ids(tmp_path / "env=prod/exports/0.csv", 1, 2))
+    owner.run_sql("DELETE FROM moved WHERE id = 2")
+    path = write_ids(tmp_path / "archive/0.csv", 1, 2)
+    copy_user(owner, "moved").run_command("load", "moved", path)
+    owner.refresh_state()
+    ids = read_ids(owner, "moved")
+    assert ids == [1]
+
+
+def test_other_state_dir_repeats_a_load_whose_directory_has_got_a_sibling(
+    owner: User, tmp_path: Path
+) -> None:
+    owner.run_sql("CREATE TABLE runs (id INT)")
+    owner.run_command("load", "runs", write_ids(tmp_path / "run=1/out/0.csv", 1))
+    write_ids(tmp_path / "run=2/out/0.csv", 2)
+    copy_user(owner, "runs").run_command("load", SKIP_FLAG, "runs", tmp_path)
+    owner.refresh_state()
+    assert read_ids(owner, "runs") == [1, 2]
+
+
+def test_flag_after_no_partitions_restores_no_row_from_another_state_dir(
+    owner: User, tmp_path: Path
+) -> None:
+    owner.run_sql(f"CREATE TABLE flagged {KEYED_COLUMNS}")
+    path = write_ids(tmp_path / "env=prod/exports/0.csv", 1, 2)
+    owner.run_command("load", "--no-partitions", "flagged", path)
+    owner.run_sql("DELETE FROM flagged WHERE id = 2")
+    copy_user(owner, "flagged").run_command("load", SKIP_FLAG, "flagged", path)
+    owner.refresh_state()
+    ids = read_ids(owner, "flagged")
+    assert ids == [1]
+
+
+def test_column_for_one_of_two_ignored_keys_repeats_no_file(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE nested (id INT)")
+    for directory in ("a/env=1/run=1", "b/env=1", "d/run=1"):
+        write_ids(tmp_path / directory / "out/1.csv", 1)
+    copy_user(owner, "nested").run_command("load", "nested", *list_leaf_directories(tmp_path))
+    owner.run_sql("ALTER TABLE nested ADD env INT")
+    owner.run_command("load", "nested", *list_leaf_directories(tmp_path))
+    for name in ("1.csv", "0.csv"):
+        write_ids(tmp_path / "a/env=1/out" / name, 1)
+        owner.run_command("load", "nested", *list_leaf_directories(tmp_path))
+    row_count = len(read_ids(owner, "nested"))
+    assert row_count == 5
+
+
+def test_flag_repeats_no_equal_file_below_a_further_key(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE further (id INT); ALTER TABLE further ADD env INT")
+    for directory in ("a/env=1/run=1", "b/env=1"):
+        write_ids(tmp_path / directory / "out/0.csv", 1)
+    for flags in ([], [SKIP_FLAG]):
+        owner.run_command("load", *flags, "further", *list_leaf_directories(tmp_path))
+    ids = read_ids(owner, "further")
+    assert ids == [1, 1]
+
+
+def test_dropped_flag_repeats_no_equal_file_below_reordered_keys(
+    owner: User, tmp_path: Path
+) -> None:
+    owner.run_sql("CREATE TABLE reordered (id INT)")
+    for name in ("1.csv", "2.csv"):
+        write_ids(tmp_path / "a/env=1/run=1/out" / name, 1)
+    copy_user(owner, "reordered").run_command("load", "reordered", *list_leaf_directories(tmp_path))
+    write_ids(tmp_path / "b/run=1/env=1/out/0.csv", 1)
+    owner.run_sql("ALTER TABLE reordered ADD run INT")
+    for flags in ([SKIP_FLAG], []):
+        owner.run_command("load", *flags, "reordered", *list_leaf_directories(tmp_path))
+    ids = read_ids(owner, "reordered")
+    assert ids == [1, 1, 1]
+
+
+def test_column_for_a_skipped_key_repeats_no_plain_file(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE mixed (id INT)")
+    for directory in ("a/env=1", "b"):
+        write_ids(tmp_path / directory / "0.csv", 1)
+    for _ in range(2):
+        owner.run_command("load", SKIP_FLAG, "mixed", tmp_path)
+        owner.run_sql("ALTER TABLE mixed ADD COLUMN IF NOT EXISTS env INT")
+    ids = read_ids(owner, "mixed")
+    assert ids == [1, 1]
+
+
+def test_no_partitions_repeats_no_file_of_a_skipped_partition(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE unread_key (id INT)")
+    path = write_ids(tmp_path / "env=1/0.csv", 1)
+    for flag in (SKIP_FLAG, "--no-partitions"):
+        owner.run_command("load", flag, "unread_key", path)
+    ids = read_ids(owner, "unread_key")
+    assert ids == [1]
+
+
+def test_new_file_takes_no_load_from_before_its_column(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE noted (id INT)")
+    for note in (2, 1):
+        (tmp_path / f"{note}.csv").write_text(f"id,note\n1,{note}\n")
+        owner.run_command("load", SKIP_FLAG, "noted", tmp_path)
+        owner.run_sql("ALTER TABLE noted ADD COLUMN IF NOT EXISTS note INT")
+    notes = owner.query_rows("SELECT note FROM noted ORDER BY 1")
+    assert notes == [[1], [None]]
+
+
+@pytest.mark.parametrize(
+    ("table", "columns"), [("grown_plain", "(id INT)"), ("grown_keyed", KEYED_COLUMNS)]
+)
+def test_grown_file_adds_its_new_rows_from_any_machine(
+    owner: User, tmp_path: Path, table: str, columns: str
+) -> None:
+    owner.run_sql(f"CREATE TABLE {table} {columns}")
+    first, second = tmp_path / "first/log.csv", tmp_path / "second/log.csv"
+    owner.run_command("load", table, write_ids(first, 1, 2))
+    if columns == KEYED_COLUMNS:
+        owner.run_sql(f"DELETE FROM {table} WHERE id = 2; VACUUM {table}")
+    owner.run_sql(f"ALTER TABLE {table} ADD note INT; ALTER TABLE {table} RENAME id TO number")
+    report = copy_user(owner, table).run_command("load", table, write_ids(second, 1, 2, 3)).stderr
+    assert "1 row saved, 2 skipped" in report
+    # The first path's last record is no longer the file's last.
+    for path in (write_ids(first, 1, 2, 3, 4), second):
+        owner.run_command("load", table, path)
+    expected = [[1], [3], [4]] if columns == KEYED_COLUMNS else [[1], [2], [3], [4]]
+    assert owner.query_rows(f"SELECT number FROM {table} ORDER BY 1") == expected
+
+
+def test_concurrent_loads_of_a_growing_file_add_each_row_once(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE raced (id INT)")
+    owner.run_command("load", "raced", write_ids(tmp_path / "log.csv", 0))
+    paths = [write_ids(tmp_path / f"{end}/log.csv", *range(end)) for end in (2, 4, 6, 8)]
+    with ExitStack() as stack:
+        processes = [stack.enter_context(owner.start_command("load", "raced", x)) for x in paths]
+        for process in processes:
+            report = process.communicate()[1]
+            # A state that is older than the loaded one cannot be compared with it.
+            assert process.returncode == 0 or "load its latest state" in report, report
+    assert processes[-1].returncode == 0
+    assert read_ids(owner, "raced") == list(range(8))
+
+
+def test_grown_file_of_a_directory_keeps_its_own_load(owner: User, tmp_path: Path) -> None:
+    """Its new rows make it equal to another file, and a new file starts with its old rows."""
+    owner.run_sql("CREATE TABLE crossed (id INT)")
+    for contents, expected in [
+        ({"a": [1], "b": [1, 2]}, [1, 1, 2]),
+        ({"a": [1, 2], "c": [1, 2, 3]}, [1, 1, 1, 2, 2, 2, 3]),
+    ]:
+        for name, ids in contents.items():
+            write_ids(tmp_path / name / "0.csv", *ids)
+        for _ in range(2):
+            owner.run_command("load", "crossed", tmp_path)
+            assert read_ids(owner, "crossed") == expected
+
+
+def test_other_values_of_a_loaded_file_are_refused(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE dated (day DATE)")
+    (path := tmp_path / "days.csv").write_text("day\n01/02/2024\n")
+    owner.run_command("load", "--date-order=dmy", "dated", path)
+    owner.run_command("load", "--date-order=dmy", "--round", "dated", path)
+    result = owner.run_command("load", "--date-order=mdy", "dated", path, expected_code=2)
+    assert "these flags read other values" in result.stderr
+    assert owner.query_rows("SELECT * FROM dated") == [["2024-02-01"]]
+
+
+def test_marked_file_is_skipped_and_can_grow(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE marked (id INT)")
+    path = write_ids(tmp_path / "log.csv", 1)
+    owner.run_command("load", "--mark-loaded", "marked", path)
+    owner.run_command("load", "marked", path)
+    owner.run_command("load", "marked", write_ids(path, 1, 2))
+    assert read_ids(owner, "marked") == [2]

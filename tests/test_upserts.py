@@ -12,7 +12,7 @@ import pyarrow as pa
 import pytest
 
 import tallyhouse
-from support.known_issues import attempt_command, check_promise, mark_open_bug, repeat_in_background
+from support.known_issues import repeat_in_background
 from support.network import TIMEOUT_SECONDS, Network, User, wait_until
 
 UPSERT = "INSERT INTO {} (id, amount) VALUES {} ON CONFLICT (id) DO UPDATE SET {}"
@@ -146,7 +146,7 @@ def test_a_repeated_load_restores_no_row(network: Network, tmp_path: Path) -> No
     assert "DELETE 1" in writer.run_sql("DELETE FROM erased WHERE id = 1").stderr
     writer.run_command("load", "erased", path)
     network.owner.run_sql("VACUUM erased")
-    assert "1 of the skipped rows have been" in writer.run_command("load", "erased", path).stderr
+    assert "--upsert saves them again" in writer.run_command("load", "erased", path).stderr
     assert list_rows(network, "erased") == [[0, "A", 1], [2, "A", 1]]
     writer.run_command("load", "--upsert", "erased", path)
     assert len(list_rows(network, "erased")) == 3
@@ -279,7 +279,7 @@ def test_a_sibling_directory_restores_no_row(network: Network, tmp_path: Path) -
     assert list_rows(network, "siblings") == [[1, "A", 1]]
 
 
-def test_a_repeated_load_names_the_rows_that_it_shared_with_a_deleted_load(
+def test_only_an_upsert_restores_the_rows_that_a_load_shared_with_a_deleted_one(
     network: Network, tmp_path: Path
 ) -> None:
     create_table(network, "overlaps_deleted")
@@ -288,50 +288,11 @@ def test_a_repeated_load_names_the_rows_that_it_shared_with_a_deleted_load(
     load_id = load_and_parse_id(network, "overlaps_deleted", wrong)
     writer.run_command("load", "overlaps_deleted", corrected)
     writer.run_sql(f"DELETE FROM overlaps_deleted WITH ({load_id})")
-    error = writer.run_command("load", "overlaps_deleted", corrected, expected_code=2).stderr
-    assert "(id)=(1)" in error
-    assert "use --upsert" in error
+    writer.run_command("load", "overlaps_deleted", corrected)
+    assert list_rows(network, "overlaps_deleted") == [[3, "A", 1]]
     for flags in (["--upsert"], []):
         writer.run_command("load", *flags, "overlaps_deleted", corrected)
         assert list_rows(network, "overlaps_deleted") == [[x, "A", 1] for x in (1, 2, 3)]
-
-
-@pytest.mark.parametrize("flags", [[], ["--upsert"]])
-def test_an_earlier_deletion_does_not_hide_the_row_of_a_withdrawn_load(
-    network: Network, tmp_path: Path, flags: list[str]
-) -> None:
-    table, writer = f"deleted_before_{len(flags)}", network.writer
-    create_table(network, table)
-    writer.run_sql(f"INSERT INTO {table} VALUES (2), (9); DELETE FROM {table} WHERE id = 2")
-    # The upsert replaces a row that differs, and the other load finds an equal one.
-    wrong = write_rows(tmp_path / "wrong.csv", [1], f"2,A,{1 + len(flags)}\n")
-    load_id, path = load_and_parse_id(network, table, wrong), tmp_path / "corrected.csv"
-    writer.run_command("load", *flags, table, write_rows(path, [2, 3]))
-    writer.run_sql(f"DELETE FROM {table} WITH ({load_id})")
-    error = writer.run_command("load", table, path, expected_code=2).stderr
-    assert f"(id)=(2) in {load_id.replace(' =', '')}" in error
-    writer.run_command("load", "--upsert", table, path)
-    assert [row[0] for row in list_rows(network, table)] == [2, 3, 9]
-
-
-@mark_open_bug("keyed-load-restores-deleted-rows")
-def test_a_load_without_a_record_of_its_earlier_run_restores_no_row(
-    network: Network, tmp_path: Path
-) -> None:
-    create_table(network, "unrecorded")
-    writer, path = network.writer, write_rows(tmp_path / "rows.csv", [1, 2])
-    # Like every keyed load of release 0.4.0, this one has a random id and records no progress.
-    writer.run_command("load", "--allow-duplicates", "unrecorded", path)
-    writer.run_sql("DELETE FROM unrecorded WHERE id = 2")
-    check_repeated_load(writer, "unrecorded", path)
-
-
-def check_repeated_load(writer: User, table: str, path: Path) -> None:
-    """Check that loading `path` skips or refuses its deleted row, which has the id 2."""
-    result = attempt_command(writer, "load", table, path, timeout_seconds=TIMEOUT_SECONDS)
-    assert result.returncode in (0, 2), result.stderr
-    rows = writer.query_rows(f"SELECT id FROM {table} WHERE id = 2")
-    check_promise(not rows, "the load restored a deleted row")
 
 
 def test_a_new_load_saves_the_rows_of_a_deleted_load(network: Network, tmp_path: Path) -> None:
@@ -357,7 +318,7 @@ def write_dated_rows(path: Path, age_days_by_id: dict[int, int]) -> Path:
     return path
 
 
-def test_a_repeated_load_saves_the_rows_that_a_longer_retention_admits(
+def test_only_an_upsert_saves_the_loaded_rows_that_a_longer_retention_admits(
     network: Network, tmp_path: Path
 ) -> None:
     create_expiring_table(network, "history")
@@ -365,26 +326,12 @@ def test_a_repeated_load_saves_the_rows_that_a_longer_retention_admits(
     owner.run_command("load", "history", path)
     assert owner.query_rows("SELECT id FROM history") == [[3]]
     owner.run_sql("ALTER TABLE history SET (retention_days = 365)")
-    owner.run_command("load", "history", path)
+    report = owner.run_command("load", "history", path).stderr
+    assert "3 skipped" in report and "retention_days has changed" in report
+    owner.run_command("load", "--upsert", "history", path)
     assert owner.query_rows("SELECT id FROM history ORDER BY id") == [[1], [2], [3]]
 
 
-def test_another_writes_row_does_not_count_for_one_that_expired_on_arrival(
-    network: Network, tmp_path: Path
-) -> None:
-    create_expiring_table(network, "backfilled")
-    owner, path = network.owner, write_dated_rows(tmp_path / "a.csv", {1: 100, 2: 100, 3: 5})
-    owner.run_command("load", "backfilled", path)
-    owner.run_sql("ALTER TABLE backfilled SET (retention_days = 365)")
-    owner.run_command("load", "backfilled", "-", stdin=path.read_text().rsplit("3,", 1)[0])
-    owner.run_sql("DELETE FROM backfilled WHERE id = 1")
-    assert "1 row saved, 2 skipped" in owner.run_command("load", "backfilled", path).stderr
-    # That run has found the second row equal.
-    owner.run_sql("DELETE FROM backfilled WHERE id = 2")
-    assert "3 skipped" in owner.run_command("load", "backfilled", path).stderr
-
-
-@mark_open_bug("keyed-load-restores-deleted-rows")
 def test_a_longer_retention_restores_no_deleted_row(network: Network, tmp_path: Path) -> None:
     create_expiring_table(network, "erased_history")
     owner, path = network.owner, write_dated_rows(tmp_path / "a.csv", {1: 1, 2: 20})
@@ -394,7 +341,8 @@ def test_a_longer_retention_restores_no_deleted_row(network: Network, tmp_path: 
         ALTER TABLE erased_history CONSENT TO (retention_days = 10);
         ALTER TABLE erased_history SET (retention_days = 10);
         ALTER TABLE erased_history SET (retention_days = 30)""")
-    check_repeated_load(owner, "erased_history", path)
+    owner.run_command("load", "erased_history", path)
+    assert owner.query_rows("SELECT id FROM erased_history") == [[1]]
 
 
 def test_only_a_live_row_of_an_earlier_file_conflicts(network: Network, tmp_path: Path) -> None:

@@ -150,7 +150,7 @@ Each file records one bug: its effect, its cause, and its fix.
 - [An expelled coordinator never settles its last vouchers](expelled-coordinator-drops-vouchers.md)
 - [A keyed load cannot be repeated if a later file reuses an expired key](expired-key-blocks-repeated-load.md)
 - [A row that expires at once made a later file's key a duplicate](expired-key-refuses-later-file.md)
-- [A file whose rows had expired was skipped after a longer retention (partly open)](expired-load-is-skipped.md)
+- [A file whose rows had expired was skipped after a longer retention](expired-load-is-skipped.md)
 - [Some writes did not report rows that expired at once](expired-rows-are-not-reported.md)
 - [Expired rows stayed in answers while other tables removed their units](expiry-waits-for-other-tables.md)
 - [X26: EXPLAIN omitted the priced proofs of totals](explain-omits-totals.md)

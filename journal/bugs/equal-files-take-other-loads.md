@@ -1,6 +1,8 @@
 # Equal files take each other's loads
 
-**Open.** A fix was built and undone.
+**Closed** by [load records](../load-records.md), which replace the mechanism below. Its tests are in `tests/test_repeated_loads.py`, `test_upserts.py` and `test_expired_rows.py`.
+
+A fix was built and undone.
 
 **Found by** independent testers of the loader's fixes, and by random histories (models).
 
@@ -27,5 +29,3 @@
 - `--no-partitions` does not find a load with a key directly above the file, or with a dropped column's key, and adds its rows again. Looking under those keys changes which files count as equal, and was not tried.
 - A load that precedes a column fits each file that differs only in that column. A new one can take it, and the old one is saved again. The ledger does not know which file it was. Without records, the same holds for a key's added column.
 - Without tests: a link into a `key=value` directory inside the loaded one counts twice with `--ignore-extra-columns` or after its key gets a column. After `RENAME COLUMN` of a key, an equal file with NULL in that column can be skipped. A keyed file that is loaded with that flag, moved out of its key's directory and loaded without it restores deleted rows.
-
-**Tests.** Expected failures in `tests/test_known_issues_repeated_loads.py`.

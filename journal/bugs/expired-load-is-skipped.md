@@ -1,5 +1,7 @@
 # A file whose rows had expired was skipped after a longer retention
 
+**Closed** by [load records](../load-records.md), which replace the mechanism below. Its tests are in `tests/test_repeated_loads.py`, `test_upserts.py` and `test_expired_rows.py`.
+
 **Found by** an independent tester of the core (a model).
 
 **Symptom.** A file's rows expired at once. After the owner lengthened the retention, `load` skipped them as saved and succeeded.

@@ -1,5 +1,7 @@
 # A feed saved a truncated row that its file did not have
 
+**Closed** by [load records](../load-records.md), which replace the mechanism below. Its tests are in `tests/test_repeated_loads.py`, `test_upserts.py` and `test_expired_rows.py`.
+
 **Found by** an independent tester of daily work with the clients (a model).
 
 **Symptom.** A producer had flushed `119990,12` of `119990,12345` when `load` checked the file. The load failed, because the file changed. `load --feed` then saved both rows.

@@ -1,5 +1,7 @@
 # An ignored partition key changed a load's id
 
+**Closed** by [load records](../load-records.md), which replace the mechanism below. Its tests are in `tests/test_repeated_loads.py`, `test_upserts.py` and `test_expired_rows.py`.
+
 **Found by** an independent tester of the loader's fixes (a model).
 
 **Symptom.** Equal files in `a/env=1/out` and `b/env=2/out` were loaded with `--ignore-extra-columns`. Repeating that without the flag, or with `--no-partitions`, added rows again, which 0.4.0 did not. A keyed file that was moved out of `env=prod/exports` restored its deleted rows. While fixing those, a random test also showed repeated files after adding the flag, and after `ADD COLUMN` for the key.

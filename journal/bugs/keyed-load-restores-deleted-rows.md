@@ -1,5 +1,7 @@
 # With a primary key, a repeated load restored deleted rows
 
+**Closed** by [load records](../load-records.md), which replace the mechanism below. Its tests are in `tests/test_repeated_loads.py`, `test_upserts.py` and `test_expired_rows.py`.
+
 **Found by** several independent testers (models).
 
 **Symptom.** A job that loaded a directory again undid every erasure, with exit code 0. After an `UPDATE` it failed with 23505 instead.

@@ -1,5 +1,7 @@
 # A sibling directory changed a load's identity
 
+**Closed** by [load records](../load-records.md), which replace the mechanism below. Its tests are in `tests/test_repeated_loads.py`, `test_upserts.py` and `test_expired_rows.py`.
+
 **Found by** an independent tester of daily work with the clients, and testers of the first fixes (models).
 
 **Symptom.** `run=2/output/rows.csv` was added again after `run=1` was created or deleted. An equal file of a second partition was skipped or refused.

@@ -33,6 +33,7 @@ impl ErrorCause {
             Rejection::QueryBudgetExhausted(_) => Some(Self::QueryBudgetExhausted),
             Rejection::InvalidSignature(_)
             | Rejection::BatchFenced
+            | Rejection::LoadConflict
             | Rejection::UnknownNode(_)
             | Rejection::UnknownCluster(_)
             | Rejection::DuplicateCluster(_)

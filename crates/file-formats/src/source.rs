@@ -23,7 +23,6 @@ use crate::{
     json_lines::{JsonParser, is_complete_json},
     parquet::file::ParquetFile,
     pipeline::{ParsedRows, Task, TaskReader, get_max_task_rows},
-    record_hash::hash_record,
     text::{
         blocks::{Block, BlockReader},
         decoder::decode_input,
@@ -230,14 +229,8 @@ impl Source {
         }
     }
 
-    /// Returns a hash of the first `byte_count` bytes of this file. It blocks.
-    pub fn hash_prefix(&self, byte_count: u64) -> io::Result<u64> {
-        let mut hasher = blake3::Hasher::new();
-        hasher.update_reader(self.select_prefix(byte_count).open_bytes()?)?;
-        Ok(hash_record(hasher.finalize().as_bytes()))
-    }
-
-    fn open_bytes(&self) -> io::Result<Box<dyn Read + Send>> {
+    /// Returns the bytes of the input, before any decompression.
+    pub fn open_bytes(&self) -> io::Result<Box<dyn Read + Send>> {
         Ok(match &self.path {
             Some(path) => {
                 let limit = self.byte_count.filter(|_| self.is_prefix);
@@ -270,19 +263,18 @@ impl Source {
                 format == Format::Parquet
             })
         {
-            let file = match self
-                .path
-                .as_ref()
-                .filter(|_| !is_compressed && !self.is_stream() && !self.is_prefix)
-            {
-                Some(path) => File::open(path)?,
-                None => {
-                    let mut file = tempfile::tempfile()?;
-                    io::copy(&mut input, &mut file)?;
-                    file.rewind()?;
-                    file
-                }
-            };
+            let file =
+                match self.path.as_ref().filter(|_| {
+                    !is_compressed && !self.is_stream() && self.compare_length().is_eq()
+                }) {
+                    Some(path) => File::open(path)?,
+                    None => {
+                        let mut file = tempfile::tempfile()?;
+                        io::copy(&mut input, &mut file)?;
+                        file.rewind()?;
+                        file
+                    }
+                };
             return ParquetFile::open(file, options.version).map(Content::Parquet);
         }
         // A byte order mark overrides the option.

@@ -55,6 +55,10 @@ pub use state::{
     governance::{MembershipProposal, Rebalancing, RebalancingPass},
     lanes::{Lane, SESSION_RETENTION_MS, SegmentHolders, Session, Vote},
     liveness::Liveness,
+    load_records::{
+        LOAD_PAGE_COUNT, LoadPage, LoadRecord, LoadTag, LoadUpdate, MAX_LOAD_DETAILS_BYTES,
+        MAX_LOAD_LINKS, UnrecordedLoads,
+    },
     ownership::{
         DEFAULT_RECOVERY_PERIOD_MS, MAX_DROP_DELAY_MS, MAX_EVICTABLE_TABLES, Ownership,
         RecoverableTable,

@@ -120,6 +120,8 @@ pub enum Rejection {
     KeyVersionChanged(u64),
     #[error("the batch was signed before the latest fence of its writer")]
     BatchFenced,
+    #[error("another load has recorded the same file or rows")]
+    LoadConflict,
 }
 
 impl Rejection {

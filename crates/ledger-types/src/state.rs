@@ -9,6 +9,7 @@ pub mod finished_loads;
 pub mod governance;
 pub mod lanes;
 pub mod liveness;
+pub mod load_records;
 pub mod manifest;
 pub mod ownership;
 pub mod quotas;

@@ -10,6 +10,7 @@ mod finished_loads;
 mod generations;
 mod isolated_rows;
 mod liveness;
+mod load_records;
 mod membership;
 mod metadata_recount;
 mod metadata_size;

@@ -1,8 +1,7 @@
-//! Recognition of files that were loaded before.
+//! Which load a file is. See `journal/load-records.md`.
 
-pub(crate) mod earlier_loads;
-pub(crate) mod earlier_partitions;
-pub(crate) mod earlier_schemas;
-pub(crate) mod grown_files;
-pub(crate) mod loaded_paths;
+pub(crate) mod file_id;
+pub(crate) mod growth;
+pub(crate) mod planner;
 pub(crate) mod row_digest;
+pub(crate) mod unrecorded;

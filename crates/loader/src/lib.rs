@@ -6,8 +6,9 @@ mod messages;
 mod streams;
 
 pub use files::{
-    file_set::FileSet,
-    load::{CheckedFile, Loader},
+    check::CheckedFile,
+    file_set::{CheckObserver, FileSet, InputFile},
+    load::{FileError, FileStatus, Loader, PendingRows, RecordFlags},
 };
 pub use messages::{
     parser::{Message, MessageParser},

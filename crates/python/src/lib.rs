@@ -16,7 +16,7 @@ use tallyhouse_client::{
     verify_answer_file,
 };
 use tallyhouse_file_formats::{ReadOptions, Source};
-use tallyhouse_loader::{CheckedFile, FeedInput, Loader};
+use tallyhouse_loader::{FeedInput, FileSet, InputFile, Loader};
 use tokio::{runtime::Runtime, time::Instant};
 use tokio_util::sync::CancellationToken;
 
@@ -324,7 +324,6 @@ impl Connection {
         python: Python<'_>,
         table: &str,
         path: PathBuf,
-        earlier_path: Option<PathBuf>,
         options: AppendOptions,
         timeout: f64,
     ) -> PyResult<(ReceiptFields, Option<String>)> {
@@ -358,27 +357,24 @@ impl Connection {
                 .find_table(&name, Instant::now() + timeout)
                 .await?
                 .to_input_table();
-            let mut file = CheckedFile::check(
-                Source::from_path(&path).map_err(ClientError::invalid)?,
+            let options = options.apply_renames(&table.definition);
+            let source = Source::from_path(&path).map_err(ClientError::invalid)?;
+            let file = InputFile::open(source, false, Box::new(|_| {})).await?;
+            let set = FileSet::new(
                 &table.definition.schema,
-                &options
-                    .apply_renames(&table.definition)
-                    .map_err(ClientError::invalid)?,
-                |_| {},
-            )
-            .await
-            .map_err(ClientError::invalid)?;
-            if let Some(path) = &earlier_path {
-                file.set_earlier_source(Source::from_path(path).map_err(ClientError::invalid)?);
-            }
-            Ok::<_, ClientError>((table.head, file))
+                &options.map_err(ClientError::invalid)?,
+                vec![file],
+            );
+            set.check_file(&set.files[0]).await?;
+            Ok::<_, ClientError>((table.head, set))
         };
-        let (checked_head, file) = self.run_operation(python, check)?.map_err(convert_error)?;
+        let (checked_head, set) = self.run_operation(python, check)?.map_err(convert_error)?;
         let (connection, table) = (
             self.client.connection().clone(),
             resolve_name(&name, self.client.namespace()),
         );
         let loader = Loader {
+            flags: Default::default(),
             connection,
             table,
             timeout,
@@ -388,7 +384,7 @@ impl Connection {
         };
         let mut load = pin!(async {
             let Some(name) = &feed else {
-                return Ok(loader.load_file(&file, |_| {}).await?);
+                return Ok(loader.load_file(&set, &set.files[0], &|_| {}).await?);
             };
             let input = FeedInput {
                 name,

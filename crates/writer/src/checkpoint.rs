@@ -1,10 +1,11 @@
 //! A summary of a prefix of a feed's source, and the choice of each row's lane.
 
-use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyhouse_client_types::ClientError;
 use tallyhouse_ledger_types::{FeedPosition, LaneId};
 use tallyhouse_primitives::{Digest, codec};
+
+use crate::cipher::DeterministicCipher;
 
 /// So many consecutive rows that are over a day ahead move the feed's current day. Fewer are outliers.
 const MIN_AHEAD_ROWS: u8 = 16;
@@ -64,9 +65,8 @@ impl LanePosition {
     }
 }
 
-/// Hides positions, whose digests and days would let others test a guess about a row. The cipher
-/// tolerates its constant nonce.
-pub(crate) struct PositionCipher(LessSafeKey);
+/// Hides positions, whose digests and days would let others test a guess about a row.
+pub(crate) struct PositionCipher(DeterministicCipher);
 
 /// Returns the hash of a record's text or values.
 pub fn hash_record(bytes: &[u8]) -> u64 {
@@ -165,8 +165,7 @@ impl Routing {
 impl PositionCipher {
     pub fn new(secret: Digest) -> Self {
         let key = Digest::hash_value("tallyhouse/feed-key/v4", &secret);
-        let key = UnboundKey::new(&AES_256_GCM_SIV, &key.0).expect("the key has 32 bytes");
-        Self(LessSafeKey::new(key))
+        Self(DeterministicCipher::new(key))
     }
 
     pub fn encrypt_position(&self, position: &impl Serialize) -> FeedPosition {
@@ -178,11 +177,7 @@ impl PositionCipher {
             bytes.len()
         );
         bytes.resize(length, 0);
-        let nonce = Nonce::assume_unique_for_key([0; 12]);
-        (self
-            .0
-            .seal_in_place_append_tag(nonce, Aad::empty(), &mut bytes))
-        .expect("the input is short");
+        let bytes = self.0.encrypt_bytes(bytes);
         encrypted
             .ciphertext
             .as_flattened_mut()
@@ -195,9 +190,8 @@ impl PositionCipher {
         &self,
         position: &FeedPosition,
     ) -> Result<T, ClientError> {
-        let mut bytes = [position.ciphertext.as_flattened(), &position.tag].concat();
-        let nonce = Nonce::assume_unique_for_key([0; 12]);
-        (self.0.open_in_place(nonce, Aad::empty(), &mut bytes).ok())
+        let bytes = [position.ciphertext.as_flattened(), &position.tag].concat();
+        (self.0.decrypt_bytes(bytes))
             .and_then(|x| {
                 codec::StreamDecoder::new(std::io::Cursor::new(x))
                     .decode_value()

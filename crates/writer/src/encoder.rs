@@ -21,9 +21,9 @@ use tallyhouse_storage::{MAX_BATCH_BYTES, get_max_batch_rows};
 use tokio::time::Instant;
 
 use crate::{
-    DimensionValues, draft::DraftBatch, fence::fence_abandoned_writes, find_invalid_writer,
-    noise::RowIdentities, registration::Registration, retention::count_expired_rows,
-    sender::SenderConfig,
+    DimensionValues, LoadRecords, draft::DraftBatch, fence::fence_abandoned_writes,
+    find_invalid_writer, noise::RowIdentities, registration::Registration,
+    retention::count_expired_rows, sender::SenderConfig,
 };
 
 /// Leaves room in a batch for the description of each vector.
@@ -177,6 +177,11 @@ impl TableEncoder {
         if snapshot.header().height > current.header().height {
             *current = snapshot;
         }
+    }
+
+    pub fn open_load_records(&self) -> LoadRecords {
+        let height = self.get_snapshot().header().height;
+        LoadRecords::new(&self.client, self.table.id, height, self.timeout)
     }
 
     pub fn build_sender_config(&self, lane: LaneId, session: SessionId) -> SenderConfig {

@@ -22,14 +22,14 @@ use futures::{
 };
 use tallyhouse_client_types::ClientError;
 use tallyhouse_connection::Connection;
-use tallyhouse_ledger_types::{LaneId, PositionTag, Table, TableDefinition, TableName};
+use tallyhouse_ledger_types::{LaneId, LoadTag, PositionTag, Table, TableDefinition, TableName};
 use tallyhouse_primitives::Digest;
 use tallyhouse_row_noise::RowPositions;
 use tallyhouse_schema::{RowBatch, TableSchema, Value};
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
-    LoadReport, SourceMarks,
+    LoadDetails, LoadRecords, LoadReport, RecordChange, SourceMarks,
     checkpoint::{Checkpoint, LanePosition, PositionCipher, hash_record},
     encoder::{BatchCutter, PackedBatch, TableEncoder},
     feed_cursor::{FeedCursor, FeedRecords, PlannedRecords},
@@ -42,6 +42,8 @@ use crate::{
 
 /// The limit on the memory of the sent and unsaved rows of all partitions, packed and unpacked.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
+/// Leaves room for a partition in the feed's record.
+const MAX_NAME_BYTES: usize = 512;
 const MAX_PENDING_WRITES: usize = 32;
 const MAX_WAITING_BATCHES: usize = 4;
 
@@ -62,6 +64,9 @@ pub struct Feed {
 /// Saves each record of one partition of a feed once.
 pub struct FeedWriter {
     feed: Feed,
+    partition: Option<String>,
+    /// The links to the feed's record, until that has been saved.
+    links: Option<Vec<LoadTag>>,
     nonce: [u8; 16],
     source: Digest,
     cipher: Arc<PositionCipher>,
@@ -104,6 +109,12 @@ impl Feed {
     ) -> Result<Self, ClientError> {
         if name.is_empty() {
             return Err(ClientError::invalid("the feed's name is empty"));
+        }
+        if name.len() > MAX_NAME_BYTES {
+            return Err(ClientError::invalid(format!(
+                "the feed's name has {} bytes, expected at most {MAX_NAME_BYTES}",
+                name.len()
+            )));
         }
         let encoder = TableEncoder::open(connection, table, timeout).await?;
         Ok(Self {
@@ -148,6 +159,40 @@ impl Feed {
         Digest::hash_value("tallyhouse/feed-secret/v4", &input)
     }
 
+    /// Records the name of the feed and its `partition`, and makes `links` find that record.
+    async fn save_record(
+        &self,
+        partition: Option<&str>,
+        links: &[LoadTag],
+    ) -> Result<(), ClientError> {
+        let records = self.open_records();
+        let tag = records.derive_tag(&("feed", &self.name, partition));
+        let tags = [links, &[tag]].concat();
+        records.prefetch_loads(&tags).await?;
+        for link in tags {
+            if records.find_load(link).await?.is_none_or(|x| x.tag != tag) {
+                let change = RecordChange {
+                    tag,
+                    details: LoadDetails::Feed {
+                        name: self.name.clone(),
+                        partition: partition.map(str::to_owned),
+                    },
+                    is_finished: false,
+                    claims: Vec::new(),
+                    links: links.to_vec(),
+                    schema_version: None,
+                };
+                return records.save_change(change).await.map(drop);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the key's records in the feed's table.
+    pub fn open_records(&self) -> LoadRecords {
+        self.encoder.open_load_records()
+    }
+
     /// Returns a writer that expects the records of `partition` from offset 0 on. A source without
     /// partitions has `None`.
     pub async fn open_writer(&self, partition: Option<&str>) -> Result<FeedWriter, ClientError> {
@@ -160,6 +205,8 @@ impl Feed {
         let schemas = self.table().definition.list_schemas();
         let mut writer = FeedWriter {
             feed: self.clone(),
+            partition: partition.map(str::to_owned),
+            links: Some(Vec::new()),
             nonce,
             source: Digest::hash_value("tallyhouse/feed-source/v6", &(&self.name, partition)),
             cipher: PositionCipher::new(secret).into(),
@@ -258,15 +305,13 @@ impl FeedWriter {
         self.cursor.new_loaded_prefix = (end_offset, None);
     }
 
-    /// Returns whether only the values of its input can match the saved position, as for the Parquet
-    /// rows that release 0.4 saved.
-    pub fn lacks_texts(&self) -> bool {
-        self.cursor.lacks_texts()
+    /// Makes `links` find the feed's record, before the first row is sent.
+    pub fn set_links(&mut self, links: Vec<LoadTag>) {
+        self.links = Some(links);
     }
 
-    /// Returns whether `input`, the start of this writer's input in the columns of the earlier `schema`,
-    /// has the saved values. The writer then does not compare the current ones.
-    pub async fn match_earlier_values(
+    /// Returns whether `input`, which has the columns of `schema`, starts with all saved records.
+    pub async fn match_saved_records(
         &mut self,
         schema: &TableSchema,
         input: impl Stream<Item = Result<FeedRecords, ClientError>>,
@@ -279,7 +324,6 @@ impl FeedWriter {
                 return false;
             }
         }
-        self.cursor.accept_positions();
         true
     }
 
@@ -438,6 +482,9 @@ impl FeedWriter {
 
     async fn send_records(&mut self) -> Result<(), ClientError> {
         while self.can_send_records() {
+            if let Some(links) = self.links.take() {
+                Box::pin(self.feed.save_record(self.partition.as_deref(), &links)).await?;
+            }
             if let Some(keyed) = self.feed.keyed.clone() {
                 let write = self.build_keyed_write();
                 let rows = &self.unconfirmed[self.outcomes.len()].lanes[0];

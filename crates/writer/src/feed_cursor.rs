@@ -50,10 +50,7 @@ pub(crate) struct FeedCursor {
     /// See [`super::FeedWriter::require_same_context`]. It is emptied at the first value in one of them.
     pub shifted_columns: Option<Vec<usize>>,
     /// For each earlier schema: the current index of each of its columns, and `current` in those columns.
-    /// A pipe has only these, because it cannot be read again for `matched`.
     pub earlier_values: Vec<(Vec<usize>, Checkpoint)>,
-    /// The saved checkpoints that the source has matched in the columns of an earlier schema.
-    matched: Vec<Checkpoint>,
     /// After the records that an earlier run has skipped because a load had saved them.
     pub loaded_prefix: Checkpoint,
     /// The offset after this run's such records, and the checkpoint there once it is reached.
@@ -174,11 +171,6 @@ impl FeedCursor {
     /// Returns whether the last position that remains to be compared has only a digest of values.
     pub fn lacks_texts(&self) -> bool {
         self.unverified.first().is_some_and(Checkpoint::lacks_texts)
-    }
-
-    /// Accepts the positions that remain to be compared, because a copy of this cursor has matched them.
-    pub fn accept_positions(&mut self) {
-        self.matched.clone_from(&self.unverified);
     }
 
     pub fn get_resume_offset(&self) -> u64 {
@@ -346,7 +338,6 @@ impl FeedCursor {
                 // The positions of release 0.4 have no context.
                 None => {
                     has_same_values
-                        || self.matched.contains(saved)
                         || (self.earlier_values.iter()).any(|(_, x)| x.has_same_values(saved))
                         // The texts of a later position cover these records.
                         || saved.lacks_texts() && !self.is_verified() && !self.lacks_texts()

@@ -8,24 +8,17 @@
 //! saves one of them again. A load that skips equal rows first fences the writer's `DELETE`s too.
 
 mod check;
-mod earlier_runs;
 mod index;
 mod queue;
 mod rows;
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use tallyhouse_client_types::{CHANGED_COLUMNS_SQLSTATE, ClientError};
 use tallyhouse_connection::{Connection, retry_until};
 use tallyhouse_ledger_types::{
-    FeedPosition, LaneId, LoadProgress, Operation, PositionTag, Privilege, RowId, SessionId,
-    StateQuery, StateReader, Table, TableName, UpsertInfo,
+    FeedPosition, LaneId, LoadProgress, Operation, PositionTag, Privilege, SessionId, StateQuery,
+    StateReader, Table, TableName, UpsertInfo,
 };
 use tallyhouse_primitives::Digest;
 use tallyhouse_rpc::{ErrorCause, messages::state::HeaderChoice};
@@ -39,8 +32,7 @@ use tokio::{
 pub(crate) use self::queue::WriteQueue;
 pub use self::{check::KeyCheck, rows::OnConflict};
 use self::{
-    earlier_runs::MAX_UNREPORTED_LOAD_ID,
-    index::{KeyIndex, KeyLookup, KeyState},
+    index::{KeyIndex, KeyState},
     rows::{Resolution, RowCounts, hash_keys},
 };
 use crate::{
@@ -51,7 +43,7 @@ use crate::{
     mutation::build_mutation,
     noise::RowIdentities,
     outcome::{BatchFailure, BatchOutcome, BatchReceipt},
-    placement::derive_load_id,
+    placement::{derive_load_id, format_load_id},
     receipt::SessionMark,
     sender::BatchSender,
     stream::{SESSION_USE_MS, compute_session_expiry_ms, wait_before_sending},
@@ -66,8 +58,7 @@ const MIN_LARGE_BATCH_ROWS: usize = 256;
 /// Saves rows in a table with a primary key, one batch at a time. Keep it open: it has the key index.
 pub struct KeyedWriter {
     encoder: Arc<TableEncoder>,
-    /// A check replaces it by the id of an earlier run.
-    load_id: AtomicU64,
+    load_id: u64,
     state: Mutex<WriterState>,
 }
 
@@ -184,7 +175,6 @@ impl KeyedWrite {
     fn record_rows(&mut self, counts: RowCounts) {
         self.report.row_count += counts.row_count as u64;
         self.report.skipped_row_count += counts.skipped_count as u64;
-        self.report.erased_row_count += counts.erased_count;
         self.report.expired_row_count += counts.expired_count;
         self.unconfirmed = None;
     }
@@ -227,14 +217,14 @@ impl KeyedWriter {
 
     /// Returns `None` if the table has no primary key.
     pub(crate) fn from_encoder(encoder: &Arc<TableEncoder>) -> Option<Arc<Self>> {
-        Self::with_load_id(encoder, rand::random_range(0..=MAX_UNREPORTED_LOAD_ID))
+        Self::with_load_id(encoder, rand::random())
     }
 
     fn with_load_id(encoder: &Arc<TableEncoder>, load_id: u64) -> Option<Arc<Self>> {
         encoder.schema().has_primary_key().then(|| {
             Arc::new(Self {
                 encoder: encoder.clone(),
-                load_id: load_id.into(),
+                load_id,
                 state: Mutex::new(WriterState {
                     index: KeyIndex::default(),
                     session: None,
@@ -244,10 +234,6 @@ impl KeyedWriter {
                 }),
             })
         })
-    }
-
-    fn get_load_id(&self) -> u64 {
-        self.load_id.load(Ordering::Relaxed)
     }
 
     /// The table as it was when the writer was opened.
@@ -291,7 +277,7 @@ impl KeyedWriter {
     }
 
     pub(crate) async fn run_write(&self, mut write: KeyedWrite) -> KeyedWrite {
-        write.report.load_id = Some(format!("{:016x}", self.get_load_id()));
+        write.report.load_id = Some(format_load_id(self.load_id));
         write.error = Box::pin(self.save_batches(&mut write)).await.err();
         // A duplicate key reports a state too.
         write.error =
@@ -319,8 +305,7 @@ impl KeyedWriter {
             // It is restored only after an outcome, so that a cancelled write leaves none.
             let session =
                 (state.session.take()).filter(|(_, start_ms)| now_ms < start_ms + SESSION_USE_MS);
-            let nonce =
-                u128::from(rand::random::<u64>()) << u64::BITS | u128::from(self.get_load_id());
+            let nonce = u128::from(rand::random::<u64>()) << u64::BITS | u128::from(self.load_id);
             let session = session.unwrap_or((nonce.to_be_bytes(), now_ms));
             let (nonce, expires_at_ms) = match &write.feed {
                 Some(feed) => (feed.nonce, SessionId::NEVER_EXPIRES),
@@ -429,8 +414,11 @@ impl KeyedWriter {
                 continue;
             }
             let progress = first_input_row
-                .map(|x| self.build_progress(x + row_count as u64, &state, &resolution))
-                .filter(|x| x.union(state.progress) != state.progress);
+                .map(|x| LoadProgress {
+                    row_count: x + row_count as u64,
+                    ..LoadProgress::default()
+                })
+                .filter(|x| x.row_count > state.confirmed_count);
             let revision_count = resolution.revisions.row_count();
             if revision_count == 0 {
                 if let Some(progress) = progress {
@@ -519,26 +507,6 @@ impl KeyedWriter {
         }
     }
 
-    /// Returns the progress after `resolution`, which ends at row `row_count` of the load's input.
-    fn build_progress(
-        &self,
-        row_count: u64,
-        state: &KeyState,
-        resolution: &Resolution,
-    ) -> LoadProgress {
-        let retention = self.table().head.retention.as_ref();
-        let cohort = (retention.and_then(|x| x.get_current_cohort())).map_or(0, |(id, _)| id);
-        let next_retraction_id = match resolution.has_equal_rows || !resolution.parts.is_empty() {
-            true => state.compute_next_retraction_id(&self.encoder.client),
-            false => RowId::default(),
-        };
-        LoadProgress {
-            row_count,
-            cohort,
-            next_retraction_id,
-        }
-    }
-
     /// Confirms the first rows of the load's input without a batch.
     async fn record_progress(
         &self,
@@ -548,7 +516,7 @@ impl KeyedWriter {
         let client = &self.encoder.client;
         let operation = Operation::RecordKeyedLoad {
             table: self.encoder.table.id,
-            load_id: self.get_load_id(),
+            load_id: self.load_id,
             progress,
         };
         let header = client.execute_transaction(vec![operation], deadline);
@@ -608,31 +576,19 @@ impl KeyedWriter {
             },
         ]);
         queries.extend(build_lease_queries(&snapshot.table, writer));
-        let load_ids = Vec::from_iter(
-            on_conflict
-                .get_input_ids()
-                .iter()
-                .map(|x| derive_load_id(client, *x)),
-        );
-        let origin_ids = load_ids.iter().map(|x| SessionId::for_keyed_load(*x));
-        queries.extend(
-            origin_ids
-                .clone()
-                .map(|id| StateQuery::Reservation { table, writer, id }),
-        );
+        let progress_id = (on_conflict.get_input_id())
+            .map(|id| SessionId::for_keyed_load(derive_load_id(client, id)));
+        queries.extend(progress_id.map(|id| StateQuery::Reservation { table, writer, id }));
         let read = client.read_state(
             HeaderChoice::AtHeight(snapshot.header().height),
             queries,
             |state| {
                 let mark = state.get_session(table, writer, session);
                 let history = state.get_contribution(table, writer).key_history;
-                let loads = (origin_ids.clone())
-                    .filter_map(|id| state.find_finished_load(table, writer, id));
+                let load = progress_id.and_then(|id| state.find_finished_load(table, writer, id));
                 (
                     list_segments(state, &snapshot.table),
-                    loads
-                        .map(|x| x.origin.get_progress())
-                        .reduce(LoadProgress::union),
+                    load.map_or(0, |x| x.origin.get_progress().row_count),
                     history,
                     mark,
                     (attempts.lease).is_paused((state, snapshot.header()), &snapshot.table, writer),
@@ -641,7 +597,7 @@ impl KeyedWriter {
             },
         );
         let read = read.await?;
-        let (segments, progress, history, mark, is_paused, update_privilege) = read.value;
+        let (segments, confirmed_count, history, mark, is_paused, update_privilege) = read.value;
         Ok(KeyState {
             table: snapshot,
             evidence: read.evidence,
@@ -650,8 +606,7 @@ impl KeyedWriter {
             mark: mark.unwrap_or(SessionMark::new(lane)),
             is_paused,
             update_privilege,
-            load_ids,
-            progress: progress.unwrap_or_default(),
+            confirmed_count,
         })
     }
 
@@ -669,18 +624,15 @@ impl KeyedWriter {
             self.read_state(attempts, on_conflict).await?,
             hash_keys(encoder.schema(), &rows),
         );
-        let lookup = KeyLookup {
-            rows: &rows,
-            keys: &keys,
-            first_input_row,
-        };
-        let found = index.lock().await.find_keys(client, &state, lookup).await?;
-        let parts = state.fetch_rows(client, &found.positions).await?;
+        let confirmed_count = state.count_confirmed_rows(first_input_row, keys.len());
+        let mut index = index.lock().await;
+        let positions = (index.find_keys(client, &state, &rows, &keys[confirmed_count..])).await?;
+        let parts = state.fetch_rows(client, &positions).await?;
         let (table, on_conflict) = (state.table.clone(), on_conflict.clone());
         let can_update = state.update_privilege.is_ok();
         let resolution = run_encoding(keys.len(), move || {
             on_conflict.resolve_rows(
-                (&table, parts, &found.outcomes),
+                (&table, parts, confirmed_count),
                 (encoder.schema(), &rows),
                 &keys,
                 can_update,

@@ -5,6 +5,7 @@
 //! Each takes rows without hidden columns, and describes its table by `Table::to_input_table`.
 
 mod checkpoint;
+mod cipher;
 mod dimensions;
 mod draft;
 mod dropped_values;
@@ -19,13 +20,13 @@ mod keyed;
 mod lateness;
 mod lease;
 mod load;
+mod load_records;
 mod mutation;
 mod noise;
 mod outcome;
 mod placement;
 mod receipt;
 mod registration;
-mod restoration;
 mod retention;
 mod sender;
 mod source_marks;
@@ -50,12 +51,12 @@ pub use holders::{
 pub use keyed::{KeyCheck, KeyedWriter, OnConflict};
 pub use lease::{LeaseHolder, LeaseScope};
 pub use load::{Load, LoadOptions, LoadReport};
+pub use load_records::{FileBytes, FileDetails, LoadDetails, LoadRecords, RecordChange, SavedLoad};
 pub use mutation::{SelectedRows, save_mutation};
 pub use noise::derive_noise_secret;
 pub use outcome::{BatchReceipt, WriteError, insert_range};
-pub use placement::{LoadHistory, LoadOrigin};
+pub use placement::LoadHistory;
 pub use receipt::{ProvenSession, SessionMark, fetch_receipt};
-pub use restoration::MissingRows;
 pub use retention::{check_row_day, count_expired_rows, describe_expired_rows, get_row_day};
 pub use source_marks::{SourceMark, SourceMarks};
 pub use stream::{PendingWrite, TableWriter, WritePart, WriterCache};

@@ -16,7 +16,7 @@ use std::{
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tallyhouse_client_types::ClientError;
 use tallyhouse_connection::Connection;
-use tallyhouse_ledger_types::{DayCounts, Table, TableHead, TableName};
+use tallyhouse_ledger_types::{Table, TableHead, TableName};
 use tallyhouse_primitives::{Digest, Level};
 use tallyhouse_row_noise::RowPositions;
 use tallyhouse_schema::{DayRange, RowBatch};
@@ -28,9 +28,7 @@ use crate::{
     encoder::{BatchCutter, TableEncoder},
     noise::RowIdentities,
     outcome::{BatchOutcome, WriteError, insert_range},
-    placement::{DaySample, LoadPart, LoadPlacer, SegmentPlacement},
-    restoration::MissingRows,
-    retention::add_day_counts,
+    placement::{DaySample, LoadPart, LoadPlacer, SegmentPlacement, format_load_id},
     sender::{BatchSender, SenderConfig},
     window::CongestionWindow,
 };
@@ -79,8 +77,8 @@ pub struct LoadReport {
     pub row_count: u64,
     /// The rows that an earlier load with the same id saved.
     pub skipped_row_count: u64,
-    /// Those of them that have since been deleted and compacted, in a table with a primary key.
-    pub erased_row_count: u64,
+    /// Whether the table has got another retention since that load, so that skipped rows may have expired.
+    pub has_later_retention: bool,
     /// The input's rows that are older than the table's retention.
     pub expired_row_count: u64,
     /// Names the rows of a load into a mutable table, for `DELETE` and `UPDATE`.
@@ -92,13 +90,10 @@ pub struct LoadReport {
 impl LoadReport {
     /// Returns the notice of the input's rows that no query counts, if there are any.
     pub fn describe_absent_rows(&self) -> Option<String> {
-        let erased = (self.erased_row_count > 0).then(|| {
-            format!(
-                "{} of the skipped rows have been deleted since an earlier run, possibly with another load that also had them; an upsert saves them again",
-                self.erased_row_count
-            )
+        let skipped = (self.has_later_retention && self.skipped_row_count > 0).then(|| {
+            "retention_days has changed since that load, and skipped rows that have expired are not saved again; to restore them, load a file of only those rows".to_owned()
         });
-        let notices = erased
+        let notices = skipped
             .into_iter()
             .chain(crate::describe_expired_rows(self.expired_row_count));
         notices.reduce(|first, second| format!("{first}; {second}"))
@@ -118,17 +113,13 @@ impl LoadReport {
 pub struct Load {
     encoder: Arc<TableEncoder>,
     options: LoadOptions,
-    pub(crate) placer: LoadPlacer,
-    /// Set if the load restores some rows of another: their indexes there, until they are encoded.
-    pub(crate) original_indexes: Option<VecDeque<u64>>,
+    placer: LoadPlacer,
     segment_rows: u64,
     cutter: BatchCutter,
     /// Each batch that is being encoded, with the index of its first row. In input order.
     encodings: VecDeque<(u64, JoinHandle<Result<DraftBatch, ClientError>>)>,
     /// By the index of each segment whose placement has not started.
     day_samples: BTreeMap<u64, DaySample>,
-    /// The rows of each segment, if the load is resumable and the table has a retention.
-    day_counts: Option<BTreeMap<u64, DayCounts>>,
     /// The encoded batches that wait for their segment's placement. In input order.
     held: VecDeque<(u64, DraftBatch)>,
     /// By the index of each segment of which no row has been sent.
@@ -175,10 +166,9 @@ impl Load {
             .max_buffered_bytes
             .clamp(2 * MAX_HELD_BYTES, Semaphore::MAX_PERMITS);
         let placer = LoadPlacer::new(encoder.clone(), options.id);
-        let load_id = placer.get_load_id().map(|id| format!("{id:016x}"));
+        let load_id = placer.get_load_id().map(format_load_id);
         Self {
             placer,
-            original_indexes: None,
             segment_rows: encoder
                 .client
                 .genesis()
@@ -187,8 +177,6 @@ impl Load {
             cutter: BatchCutter::new(&encoder),
             encodings: VecDeque::new(),
             day_samples: BTreeMap::new(),
-            day_counts: (options.id.is_some() && encoder.table.head.retention.is_some())
-                .then(BTreeMap::new),
             held: VecDeque::new(),
             placements: BTreeMap::new(),
             placed_count: 0,
@@ -248,18 +236,8 @@ impl Load {
         }
     }
 
-    /// Ends the input, and waits until every row is saved. Fails if skipped rows are missing.
-    pub async fn finish(self) -> Result<LoadReport, WriteError> {
-        match self.finish_partially().await? {
-            (report, missing) if missing.is_empty() => Ok(report),
-            (report, _) => Err(WriteError::from(ClientError::invalid(
-                "an earlier load saved this input, but rows of it expired before retention_days was lengthened",
-            )).prepend_saved_rows(report.row_count)),
-        }
-    }
-
-    /// As [`Self::finish`], but returns the missing rows that can be restored.
-    pub async fn finish_partially(mut self) -> Result<(LoadReport, MissingRows), WriteError> {
+    /// Ends the input, and waits until every row is saved.
+    pub async fn finish(mut self) -> Result<LoadReport, WriteError> {
         let result = self.flush_batches().await;
         if result.is_ok() {
             self.encoder.release_values().await;
@@ -267,24 +245,7 @@ impl Load {
         }
         match result.err().or(self.first_error.clone()) {
             Some(cause) => Err(self.abort(cause).await),
-            None => match self.find_missing_rows().await {
-                Ok(missing) => Ok((self.report, missing)),
-                // There is nothing to resume.
-                Err(cause) if self.report.skipped_row_count == self.report.row_count => {
-                    Err(cause.into())
-                }
-                Err(cause) => Err(self.abort(cause).await),
-            },
-        }
-    }
-
-    async fn find_missing_rows(&mut self) -> Result<MissingRows, ClientError> {
-        let day_counts = (self.day_counts.as_ref()).filter(|_| self.report.skipped_row_count > 0);
-        match day_counts.zip(self.report.state.as_ref()) {
-            Some((counts, state)) => {
-                MissingRows::find(&self.placer, self.options.first_segment, counts, state).await
-            }
-            None => Ok(MissingRows::default()),
+            None => Ok(self.report),
         }
     }
 
@@ -343,21 +304,14 @@ impl Load {
     fn start_encoding(&mut self, (first_row, rows): (u64, RowBatch)) {
         let sample = self.day_samples.entry(first_row / self.segment_rows);
         sample.or_default().add_rows(self.encoder.schema(), &rows);
-        if let Some(day_counts) = &mut self.day_counts {
-            let day_counts = day_counts.entry(first_row / self.segment_rows).or_default();
-            add_day_counts(day_counts, self.encoder.schema(), &rows);
-        }
         self.report.expired_row_count += self.encoder.count_expired_rows(&rows).unwrap_or(0);
         let first_index =
             (self.options.first_segment.wrapping_mul(self.segment_rows)).wrapping_add(first_row);
         let identities = RowIdentities::Positions(RowPositions {
-            source: self.placer.source,
-            indexes: match &mut self.original_indexes {
-                Some(indexes) => indexes.drain(..rows.row_count()).collect(),
-                None => Vec::from_iter(
-                    (0..rows.row_count() as u64).map(|x| first_index.wrapping_add(x)),
-                ),
-            },
+            source: self.placer.id,
+            indexes: Vec::from_iter(
+                (0..rows.row_count() as u64).map(|x| first_index.wrapping_add(x)),
+            ),
         });
         let encoder = self.encoder.clone();
         let task =

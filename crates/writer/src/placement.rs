@@ -1,19 +1,19 @@
 //! The lanes and sessions to which a load sends each segment of its input.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use tallyhouse_client_types::ClientError;
 use tallyhouse_connection::{Connection, retry_until};
 use tallyhouse_ledger_types::{
-    LaneId, MAX_TRANSACTION_LIFETIME_MS, Operation, ProvenState, Reservation, ReservationRequest,
-    RowOrigin, SessionId, StateQuery, StateReader, Table, TableHead, TableName,
+    LaneId, MAX_TRANSACTION_LIFETIME_MS, Operation, ProvenState, ReservationRequest, SessionId,
+    StateQuery, StateReader, Table, TableHead, TableName,
 };
 use tallyhouse_primitives::{Digest, Level};
-use tallyhouse_rpc::messages::{ingest::build_session_id, state::HeaderChoice};
+use tallyhouse_rpc::messages::ingest::build_session_id;
 use tallyhouse_schema::{DayRange, RowBatch, TableSchema, Value};
 use tokio::time::Instant;
 
-use crate::{Load, LoadOptions, encoder::TableEncoder};
+use crate::{Load, LoadOptions, LoadRecords, LoadReport, encoder::TableEncoder};
 
 const SESSION_LIFETIME_MS: u64 = 86_400_000;
 const DAY_SAMPLE_STRIDE: usize = 61;
@@ -36,25 +36,13 @@ pub(crate) enum SegmentPlacement {
     },
 }
 
-/// What the ledger has of one segment of a load.
-pub(crate) struct SavedSegment {
-    /// The reserved rows.
-    pub row_count: u64,
-    pub saved_count: u64,
-    pub origin: RowOrigin,
-}
-
 #[derive(Clone)]
 pub(crate) struct LoadPlacer {
     pub encoder: Arc<TableEncoder>,
-    id: Digest,
-    /// The `id` of the load whose input has the rows. It differs only for a restoration.
-    pub source: Digest,
+    pub id: Digest,
     /// Set if the table is mutable.
     load_id: Option<u64>,
     is_resumable: bool,
-    /// Whether `id` names the schema, so that the load begins only while that is the current one.
-    pub requires_current_schema: bool,
 }
 
 /// The days of some rows of one segment, in the time column or else the first other date.
@@ -65,6 +53,11 @@ pub(crate) struct DaySample(Vec<i32>);
 pub(crate) fn derive_load_id(connection: &Connection, id: Digest) -> u64 {
     let digest = Digest::hash_value("tallyhouse/load-id/v4", &(connection.key().to_seed(), id));
     u64::from_be_bytes(std::array::from_fn(|index| digest.0[index]))
+}
+
+/// Formats a load's id as `DELETE` and `UPDATE` take it.
+pub(crate) fn format_load_id(load_id: u64) -> String {
+    format!("{load_id:016x}")
 }
 
 impl DaySample {
@@ -108,9 +101,7 @@ impl LoadPlacer {
                 .then(|| derive_load_id(&encoder.client, id)),
             encoder,
             id,
-            source: id,
             is_resumable,
-            requires_current_schema: false,
         }
     }
 
@@ -148,20 +139,7 @@ impl LoadPlacer {
             row_count,
             days,
         };
-        let mut operations = vec![Operation::ReserveRows(request)];
-        // A load of the same input under a later schema may have searched for this one already.
-        if self.requires_current_schema && segment == 0 {
-            operations.push(Operation::RequireSchemaVersion {
-                table: request.table,
-                version: self
-                    .encoder
-                    .table
-                    .definition
-                    .alterations
-                    .earlier_schemas
-                    .len() as u16,
-            });
-        }
+        let operations = vec![Operation::ReserveRows(request)];
         let height = client
             .execute_transaction(operations, deadline)
             .await?
@@ -226,78 +204,6 @@ impl LoadPlacer {
         }))
     }
 
-    /// Returns what a state of at least `min_height` has of `segment` of a resumable load.
-    pub async fn read_segment(
-        &self,
-        segment: u64,
-        min_height: u64,
-    ) -> Result<Option<SavedSegment>, ClientError> {
-        let client = &self.encoder.client;
-        let (table, writer) = (self.encoder.table.id, client.identity());
-        let id = SessionId {
-            expires_at_ms: SessionId::NEVER_EXPIRES,
-            nonce: self.derive_nonce(segment),
-        };
-        let read = || async {
-            let (header, query) = (
-                client.choose_recent_header(false, min_height),
-                StateQuery::Reservation { table, writer, id },
-            );
-            let read = client.read_state(header, vec![query], |state| {
-                (
-                    state.find_finished_load(table, writer, id),
-                    state.get_reservation(table, writer, id),
-                )
-            });
-            let read = read.await?;
-            let (header, (finished, reservation)) =
-                (HeaderChoice::AtHeight(read.header().height), read.value);
-            let Some(Reservation { parts, .. }) = reservation else {
-                return Ok(finished.map(|load| SavedSegment {
-                    row_count: load.row_count.into(),
-                    saved_count: load.row_count.into(),
-                    origin: load.origin,
-                }));
-            };
-            let ids = BTreeSet::from_iter(
-                parts
-                    .iter()
-                    .map(|(lane, _)| build_session_id(*lane, id.expires_at_ms, id.nonce)),
-            );
-            let queries = ids.iter().map(|&session| StateQuery::Session {
-                table,
-                writer,
-                session,
-            });
-            let read = client.read_state(header, queries.collect(), |state| {
-                Vec::from_iter(
-                    ids.iter()
-                        .filter_map(|id| state.get_session(table, writer, *id)),
-                )
-            });
-            let sessions = read.await?.value;
-            Ok(Some(SavedSegment {
-                row_count: parts.iter().map(|(_, count)| u64::from(*count)).sum(),
-                saved_count: sessions.iter().map(|x| x.row_count).sum(),
-                origin: sessions
-                    .iter()
-                    .map(|x| x.origin)
-                    .reduce(RowOrigin::union)
-                    .unwrap_or_default(),
-            }))
-        };
-        retry_until(Instant::now() + self.encoder.timeout, read).await
-    }
-
-    /// Returns the placer of the load with `index` among those that save expired rows of `segment` again.
-    pub fn create_restoration(&self, segment: u64, index: u64) -> Self {
-        Self {
-            id: Digest::hash_value("tallyhouse/restored-rows/v5", &(self.id, segment, index)),
-            requires_current_schema: false,
-            ..self.clone()
-        }
-    }
-
     fn compute_expiry_ms(&self, lifetime_ms: u64) -> u64 {
         match self.is_resumable {
             true => SessionId::NEVER_EXPIRES,
@@ -353,13 +259,6 @@ impl LoadPlacer {
     }
 }
 
-/// How an earlier load placed its rows.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum LoadOrigin {
-    Format1,
-    Reservation,
-}
-
 /// The loads that this key has started into one table.
 pub struct LoadHistory(Arc<TableEncoder>);
 
@@ -381,6 +280,26 @@ impl LoadHistory {
     /// The table as it was when the history was opened.
     pub fn table(&self) -> &Table {
         &self.0.table
+    }
+
+    /// Returns the key's records, which include those of every load that had returned before.
+    pub fn open_records(&self) -> LoadRecords {
+        self.0.open_load_records()
+    }
+
+    /// Returns the report of the load `id`, of which earlier runs have saved all `row_count` rows.
+    pub fn report_skipped_load(&self, id: Digest, row_count: u64) -> LoadReport {
+        let (snapshot, placer) = (
+            self.0.get_snapshot(),
+            LoadPlacer::new(self.0.clone(), Some(id)),
+        );
+        LoadReport {
+            row_count,
+            skipped_row_count: row_count,
+            load_id: placer.get_load_id().map(format_load_id),
+            state: Some((snapshot.header().height, snapshot.table.head.clone())),
+            ..LoadReport::default()
+        }
     }
 
     async fn read_placement(
@@ -417,29 +336,30 @@ impl LoadHistory {
         Ok(row_count == 0 || row % segment_rows < u64::from(row_count))
     }
 
-    /// Returns `None` unless a load with `id` has started.
-    pub async fn find_load(&self, id: Digest) -> Result<Option<LoadOrigin>, ClientError> {
-        let parts = self.read_placement(id, 0).await?;
-        Ok(parts.map(|parts| match parts {
-            SegmentPlacement::Parts(parts) if parts.iter().all(|x| x.row_count == 0) => {
-                LoadOrigin::Format1
-            }
-            SegmentPlacement::Parts(_) | SegmentPlacement::Finished { .. } => {
-                LoadOrigin::Reservation
-            }
-        }))
+    /// Returns whether a load with `id` has reserved or confirmed a row, with or without a record.
+    pub async fn has_started(&self, id: Digest) -> Result<bool, ClientError> {
+        let (encoder, client) = (&self.0, &self.0.client);
+        if !encoder.schema().has_primary_key() {
+            return Ok(self.read_placement(id, 0).await?.is_some());
+        }
+        let (table, writer) = (encoder.table.id, client.identity());
+        let id = SessionId::for_keyed_load(derive_load_id(client, id));
+        let read = || {
+            let header = client.choose_recent_header(false, encoder.get_snapshot().header().height);
+            let queries = vec![StateQuery::Reservation { table, writer, id }];
+            client.read_state(header, queries, |x| x.find_finished_load(table, writer, id))
+        };
+        let read = retry_until(Instant::now() + encoder.timeout, read).await?;
+        Ok(read.value.is_some())
     }
 
-    /// As [`Load::start`], for rows of the schema with the index `schema_version`. A load with an id can
-    /// continue in an earlier version, but begins only in the current one.
+    /// As [`Load::start`], for rows of the schema with the index `schema_version`.
     pub fn start_load(
         &self,
         schema_version: usize,
         options: LoadOptions,
     ) -> Result<Load, ClientError> {
-        let has_id = options.id.is_some();
-        let mut load = Load::from_encoder(self.0.select_schema_version(schema_version)?, options);
-        load.placer.requires_current_schema = has_id;
-        Ok(load)
+        let encoder = self.0.select_schema_version(schema_version)?;
+        Ok(Load::from_encoder(encoder, options))
     }
 }

@@ -1,9 +1,6 @@
 //! What a table's retention means for the rows of a write.
 
-use tallyhouse_ledger_types::{
-    DayCounts, Retention, StateReader, Table, TableHead, TableId, get_utc_day,
-};
-use tallyhouse_primitives::Identity;
+use tallyhouse_ledger_types::{DayCounts, Retention, Table, TableHead, get_utc_day};
 use tallyhouse_schema::{BatchError, RowBatch, TableSchema, Value};
 
 /// By how much the chain's day can start earlier than the client's.
@@ -86,31 +83,6 @@ pub(crate) fn add_day_counts(day_counts: &mut DayCounts, schema: &TableSchema, r
 pub(crate) fn get_first_day(head: &TableHead) -> i32 {
     let cohort = (head.retention.as_ref()).and_then(Retention::get_current_cohort);
     cohort.map_or(i32::MIN, |(_, x)| x.first_day)
-}
-
-/// Returns the last day within the retention of `table` on which `writer` has fewer live rows than the
-/// `saved_counts` of one of its loads.
-pub(crate) fn find_last_missing_day(
-    state: &impl StateReader,
-    table: TableId,
-    writer: Identity,
-    saved_counts: &DayCounts,
-) -> Option<i32> {
-    let head = state.get_table_head(table)?;
-    let retention = head.retention.as_ref()?;
-    let mut cohorts = state.list_cohort_writers(table);
-    cohorts.retain(|((_, x), _)| *x == writer);
-    // An undated row can be of any day that its cohort retains.
-    let count_live_rows = |day: &i32| -> u64 {
-        (cohorts
-            .iter()
-            .filter(|((id, _), _)| retention.is_live(*id, *day)))
-        .map(|(_, x)| x.undated_live_count + x.day_counts.get(day).unwrap_or(&0))
-        .sum()
-    };
-    (saved_counts.range(get_first_day(head)..))
-        .rfind(|(day, count)| count_live_rows(day) < **count)
-        .map(|(day, _)| *day)
 }
 
 /// Returns the notice of a write with `expired_count` expired rows, unless that is 0.

@@ -80,6 +80,7 @@ impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let client = self.profile.open_client()?;
         let loader = Loader {
+            flags: Default::default(),
             connection: client.connection().clone(),
             table: resolve_name(&parse_table_name(&self.table)?, client.namespace()),
             timeout: self.timeout,
@@ -104,7 +105,7 @@ impl Arguments {
         print_note(format!(
             "{}: {}",
             options.topic,
-            describe_report(&report, false)
+            describe_report(&report, "")
         ));
         Ok(())
     }

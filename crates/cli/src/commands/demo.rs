@@ -17,7 +17,7 @@ use tallyhouse_client::{
 };
 use tallyhouse_deploy::{LocalNetwork, NetworkOptions};
 use tallyhouse_file_formats::{ReadOptions, Source, read_file};
-use tallyhouse_loader::{CheckedFile, Loader};
+use tallyhouse_loader::Loader;
 use tallyhouse_plan::Cell;
 use tallyhouse_primitives::codec;
 use tallyhouse_verifier::Answer;
@@ -107,14 +107,8 @@ impl Party {
             .to_input_table();
         let (connection, definition) = (self.client.connection(), &table.definition);
         write_shipments(path, 0..LOADED_ROW_COUNT, false)?;
-        let file = CheckedFile::check(
-            Source::from_path(path)?,
-            &definition.schema,
-            &ReadOptions::default(),
-            |_| {},
-        )
-        .await?;
         let loader = Loader {
+            flags: Default::default(),
             is_upsert: false,
             connection: connection.clone(),
             table: definition.name.clone(),
@@ -123,7 +117,7 @@ impl Party {
             interrupt: CancellationToken::new(),
         };
         let report = loader
-            .load_file(&file, |_| {})
+            .load_source(Source::from_path(path)?, &ReadOptions::default())
             .await
             .map_err(ClientError::from)?;
         print_line(format!(

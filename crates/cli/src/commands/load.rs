@@ -7,20 +7,24 @@ use std::{
     io::{self, Write},
     ops::Range,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering},
     time::Duration,
 };
 
 use anyhow::{Context, ensure};
+use futures::{StreamExt, stream::FuturesOrdered};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tallyhouse_client::{
-    Client, ClientError, DUPLICATE_TABLE_SQLSTATE, DimensionValues, LoadHistory, LoadReport,
-    StatementOptions, UNKNOWN_TABLE_SQLSTATE, WriteError, parse_table_name, resolve_name,
+    Client, ClientError, DUPLICATE_TABLE_SQLSTATE, DimensionValues, LoadReport, StatementOptions,
+    UNKNOWN_TABLE_SQLSTATE, WriteError, parse_table_name, resolve_name,
 };
 use tallyhouse_file_formats::{ReadOptions, SkippedLine, Source, check_table_logs, list_directory};
 use tallyhouse_ledger_types::Table;
-use tallyhouse_loader::{CheckedFile, FeedInput, FileSet, Loader};
+use tallyhouse_loader::{
+    FeedInput, FileError, FileSet, FileStatus, InputFile, Loader, RecordFlags,
+};
 use tallyhouse_schema::TableSchema;
-use tokio::{task::block_in_place, time::Instant};
+use tokio::{sync::Semaphore, task::block_in_place, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 use super::{
@@ -34,6 +38,10 @@ use super::{
 use crate::output::{format_count, print_note};
 
 const PROGRESS_STEPS: u64 = 1_000;
+/// A small file waits for several blocks, and needs little else.
+const MAX_CONCURRENT_FILES: usize = 64;
+/// The limit on the bytes of the files that are saved together. A larger one is saved alone.
+const MAX_CONCURRENT_BYTES: u64 = 16 << 20;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -61,6 +69,15 @@ pub struct Arguments {
     /// Add a file's rows even if you already loaded the same rows into this table
     #[arg(long)]
     allow_duplicates: bool,
+    /// Record the files as loaded, and save no row
+    #[arg(long, conflicts_with_all = ["allow_duplicates", "upsert", "feed", "create", "assume_new"])]
+    mark_loaded: bool,
+    /// Add all rows of a file that has no record, even if it starts with loaded rows or an earlier release may have loaded it
+    #[arg(long)]
+    assume_new: bool,
+    /// Add the complete form of a grown file's row that an earlier load saved while it was incomplete
+    #[arg(long)]
+    keep_truncated_row: bool,
     /// Replace your rows that have the same primary key
     #[arg(long, conflicts_with_all = ["allow_duplicates", "create"])]
     upsert: bool,
@@ -103,6 +120,37 @@ impl Input {
     fn print_checked_rows(&self, row_count: u64) {
         let rows = format_count(row_count, "row");
         self.print_note(format!("{rows} checked, none saved"));
+    }
+}
+
+/// The inputs that are checked before any row is saved.
+struct CheckedInputs {
+    set: FileSet,
+    /// The index among all inputs of each file of `set`.
+    input_indexes: Vec<usize>,
+    /// For each file of `set`. It is empty if the table is new.
+    statuses: Vec<FileStatus>,
+}
+
+impl CheckedInputs {
+    /// Returns the file of the input with `input_index`, and its report if it needs no write.
+    fn find_file(&self, input_index: usize) -> Option<(&InputFile, Option<&LoadReport>)> {
+        let index = self.input_indexes.binary_search(&input_index).ok()?;
+        let report = match self.statuses.get(index) {
+            Some(FileStatus::Loaded(report)) => Some(&**report),
+            Some(FileStatus::Pending(_)) | None => None,
+        };
+        Some((&self.set.files[index], report))
+    }
+
+    fn count_rows(&self, input_index: usize) -> Option<u64> {
+        let (file, report) = self.find_file(input_index)?;
+        (report.map(|x| x.row_count)).or(file.get_checked_file().map(|x| x.row_count))
+    }
+
+    fn report_error(&self, inputs: &[Input], (index, error): FileError) -> anyhow::Error {
+        let name = inputs[self.input_indexes[index]].name.clone();
+        anyhow::Error::from(WriteError::from(error)).context(name)
     }
 }
 
@@ -186,17 +234,13 @@ pub(super) fn handle_interrupts() -> io::Result<CancellationToken> {
     Ok(token)
 }
 
-pub(super) fn describe_report(report: &LoadReport, can_add_duplicates: bool) -> String {
+/// `reason` follows the number of skipped rows.
+pub(super) fn describe_report(report: &LoadReport, reason: &str) -> String {
     let mut text = format!(
         "{} saved",
         format_count(report.row_count - report.skipped_row_count, "row")
     );
     if report.skipped_row_count > 0 {
-        let reason = if can_add_duplicates {
-            " because an earlier load saved them (--allow-duplicates adds them again)"
-        } else {
-            ""
-        };
         text += &format!(", {} skipped{reason}", report.skipped_row_count);
     }
     if let Some(notice) = report.describe_absent_rows() {
@@ -260,39 +304,11 @@ impl Arguments {
         if self.dry_run && !is_new_table && self.feed.is_some() {
             return self.check_feed(&client, &inputs[0], &options).await;
         }
-        let (mut checked_files, mut file_set) = (Vec::new(), FileSet::default());
-        for input in &inputs {
-            let check = self.check_input(input, &schema, &options, &mut file_set);
-            let is_streamed = self.feed.is_some() || !self.list_skipped_rows().is_empty();
-            let needs_check = !is_streamed || is_new_table;
-            checked_files.push(if needs_check { check.await? } else { None });
-        }
-        // Saving a file checks it too, but neither the later files nor a table yet to be created.
-        if self.dry_run || is_new_table || inputs.len() > 1 {
-            let new_schema = is_new_table.then_some(&schema);
-            let result = self
-                .check_dimensions(&client, &checked_files, new_schema)
-                .await;
-            result.map_err(WriteError::from)?;
-            if !is_new_table {
-                self.check_rows(&client, &inputs, &checked_files).await?;
-            }
-        }
-        // A feed has one input, so a refusal among several files would block the others for good.
-        if let ([input], [Some(file)], Some(table)) =
-            (&inputs[..], &checked_files[..], &existing_table)
-            && input.directory.is_none()
-        {
-            let loader = self.create_loader(&client, CancellationToken::new())?;
-            let result = loader
-                .check_growth(table, file)
-                .await
-                .map_err(WriteError::from);
-            result.context(input.name.clone())?;
-        }
+        let checked = self.check_inputs(&client, &inputs, (&schema, &options), is_new_table);
+        let checked = Box::pin(checked).await?;
         if self.dry_run {
-            for (input, file) in inputs.iter().zip(checked_files.iter().flatten()) {
-                input.print_checked_rows(file.row_count);
+            for (index, input) in inputs.iter().enumerate() {
+                input.print_checked_rows(checked.count_rows(index).unwrap_or(0));
             }
             return Ok(());
         }
@@ -316,8 +332,8 @@ impl Arguments {
         let interrupt = handle_interrupts()?;
         early_exit.abort();
         let _ = early_exit.await;
-        self.save_inputs(&client, &table, &inputs, checked_files, &options, interrupt)
-            .await
+        let loader = self.create_loader(&client, interrupt)?;
+        Box::pin(self.save_inputs(&loader, &table, &inputs, &checked)).await
     }
 
     fn list_skipped_rows(&self) -> Vec<Range<u64>> {
@@ -348,6 +364,10 @@ impl Arguments {
                 self.list_skipped_rows().is_empty() || is_resumable || self.feed.is_some(),
                 "--skip-rows and --skip-ranges need an existing table, and one stream or one file with --allow-duplicates; any other file resumes by itself"
             );
+            ensure!(
+                !(self.mark_loaded && source.is_stream()),
+                "--mark-loaded needs files, and {name} is a stream"
+            );
             if !(needs_files && source.is_stream()) {
                 return Ok(Input {
                     name,
@@ -377,42 +397,87 @@ impl Arguments {
         Ok(inputs)
     }
 
-    /// Returns `None` for a stream, which is checked as it is saved.
-    async fn check_input(
+    /// Checks all files. A stream is checked as it is saved.
+    async fn check_inputs(
         &self,
-        input: &Input,
-        schema: &TableSchema,
-        options: &ReadOptions,
-        file_set: &mut FileSet,
-    ) -> anyhow::Result<Option<CheckedFile>> {
-        if input.source.is_stream() {
-            return Ok(None);
-        }
+        client: &Client,
+        inputs: &[Input],
+        (schema, options): (&TableSchema, &ReadOptions),
+        is_new_table: bool,
+    ) -> anyhow::Result<CheckedInputs> {
+        let is_streamed = self.feed.is_some() || !self.list_skipped_rows().is_empty();
+        let is_checked =
+            |x: &usize| !inputs[*x].source.is_stream() && (is_new_table || !is_streamed);
+        let input_indexes = Vec::from_iter((0..inputs.len()).filter(is_checked));
         let bar = start_progress_bar(
-            format!("checking {:?}", input.name),
+            "checking".into(),
             Some(PROGRESS_STEPS),
             "{wide_bar} {percent}%",
         )?;
-        let report_progress =
-            |fraction| bar.set_position((fraction * PROGRESS_STEPS as f64) as u64);
-        let file = CheckedFile::check(input.source.clone(), schema, options, report_progress).await;
-        let file = file
-            .and_then(|mut file| {
-                file_set
-                    .add_file(&mut file, input.directory.is_some())
-                    .map(|()| file)
-            })
-            .map_err(|error| WriteError::from(ClientError::invalid(error)))
-            .context(input.name.clone())?;
+        let mut files = Vec::new();
+        for input in input_indexes.iter().map(|index| &inputs[*index]) {
+            let (bar, message) = (bar.downgrade(), format!("checking {:?}", input.name));
+            let report_progress = move |fraction| {
+                if let Some(bar) = bar.upgrade() {
+                    bar.set_message(message.clone());
+                    bar.set_position((fraction * PROGRESS_STEPS as f64) as u64);
+                }
+            };
+            let is_from_directory = input.directory.is_some();
+            let file = InputFile::open(
+                input.source.clone(),
+                is_from_directory,
+                Box::new(report_progress),
+            );
+            files.push((file.await.map_err(WriteError::from)).context(input.name.clone())?);
+        }
+        let mut checked = CheckedInputs {
+            set: FileSet::new(schema, options, files),
+            input_indexes,
+            statuses: Vec::new(),
+        };
+        let (loader, set) = (
+            self.create_loader(client, CancellationToken::new())?,
+            &checked.set,
+        );
+        let statuses = match is_new_table || set.files.is_empty() {
+            true => (set.parse_files((0..set.files.len()).collect()).await).map(|()| Vec::new()),
+            false => loader.check_files(set).await,
+        };
+        checked.statuses = statuses.map_err(|error| checked.report_error(inputs, error))?;
         drop(bar);
-        for line in &file.skipped_lines {
-            input.print_note(line);
+        let mut values = DimensionValues::default();
+        for (index, file) in checked.set.files.iter().enumerate() {
+            let (input, status) = (
+                &inputs[checked.input_indexes[index]],
+                checked.statuses.get(index),
+            );
+            let Some(file) = file.get_checked_file() else {
+                continue;
+            };
+            file.skipped_lines
+                .iter()
+                .for_each(|line| input.print_note(line));
+            if let count @ 1.. = file.skipped_line_count - file.skipped_lines.len() {
+                input.print_note(format!(
+                    "skipped {}",
+                    format_count(count as u64, "more line")
+                ));
+            }
+            if matches!(status, None | Some(FileStatus::Pending(Some(_)))) {
+                values.merge_values(file.dimension_values.clone());
+            }
         }
-        if let count @ 1.. = file.skipped_line_count - file.skipped_lines.len() {
-            let lines = format_count(count as u64, "more line");
-            print_note(format!("{}: skipped {lines}", input.name));
+        // Saving a file checks it too, but neither the later files nor a table yet to be created.
+        if is_new_table {
+            (values.check_new_table(client.connection(), schema)).map_err(WriteError::from)?;
+        } else if self.dry_run || inputs.len() > 1 {
+            let check = values.check_table(client.connection(), &loader.table, self.timeout);
+            check.await.map_err(WriteError::from)?;
+            let result = loader.check_keys(&checked.statuses).await;
+            result.map_err(|error| checked.report_error(inputs, error))?;
         }
-        Ok(Some(file))
+        Ok(checked)
     }
 
     fn build_feed_input<'a>(
@@ -446,55 +511,6 @@ impl Arguments {
         Ok(())
     }
 
-    /// Checks that the dimension values of all `files` fit together.
-    async fn check_dimensions(
-        &self,
-        client: &Client,
-        files: &[Option<CheckedFile>],
-        new_schema: Option<&TableSchema>,
-    ) -> Result<(), ClientError> {
-        let mut values = DimensionValues::default();
-        for file in files.iter().flatten() {
-            values.merge_values(file.dimension_values.clone());
-        }
-        let name = resolve_name(&parse_table_name(&self.table)?, client.namespace());
-        match new_schema {
-            Some(schema) => values.check_new_table(client.connection(), schema),
-            None => {
-                values
-                    .check_table(client.connection(), &name, self.timeout)
-                    .await
-            }
-        }
-    }
-
-    /// Checks `files` against the table's retention, and that no primary key of theirs conflicts with a
-    /// saved row or with another of theirs. A dry run also looks for their earlier loads.
-    async fn check_rows(
-        &self,
-        client: &Client,
-        inputs: &[Input],
-        files: &[Option<CheckedFile>],
-    ) -> anyhow::Result<()> {
-        let (names, files): (Vec<_>, Vec<_>) = (inputs.iter().zip(files))
-            .filter_map(|(input, file)| Some((&input.name, file.as_ref()?)))
-            .unzip();
-        let loader = self.create_loader(client, CancellationToken::new())?;
-        let report_error = |index: usize, error: ClientError| {
-            anyhow::Error::from(WriteError::from(error)).context(names[index].clone())
-        };
-        let history = LoadHistory::open(&loader.connection, &loader.table, self.timeout).await;
-        let history = history.map_err(WriteError::from)?;
-        for (index, file) in files.iter().enumerate() {
-            (loader.check_days(&history, file)).map_err(|x| report_error(index, x))?;
-            if self.dry_run {
-                let result = loader.check_earlier_loads(&history, file).await;
-                result.map_err(|x| report_error(index, x))?;
-            }
-        }
-        (loader.check_keys(&files).await).map_err(|(index, error)| report_error(index, error))
-    }
-
     fn create_loader(
         &self,
         client: &Client,
@@ -506,115 +522,208 @@ impl Arguments {
             timeout: self.timeout,
             allows_duplicates: self.allow_duplicates,
             is_upsert: self.upsert,
+            flags: RecordFlags {
+                marks_loaded: self.mark_loaded,
+                assumes_new: self.assume_new,
+                keeps_truncated_row: self.keep_truncated_row,
+            },
             interrupt,
         })
     }
 
-    async fn save_inputs(
+    /// Returns the end of the inputs from `first_index` on that can be saved concurrently: small files whose
+    /// order does not matter, and of which any can be loaded again after another's failure.
+    fn find_group_end(
         &self,
-        client: &Client,
         table: &Table,
         inputs: &[Input],
-        files: Vec<Option<CheckedFile>>,
-        options: &ReadOptions,
-        interrupt: CancellationToken,
+        checked: &CheckedInputs,
+        first_index: usize,
+    ) -> usize {
+        let is_ordered = self.allow_duplicates || table.definition.schema.has_primary_key();
+        let is_small = |index: &usize| {
+            let input = &inputs[*index];
+            checked.find_file(*index).is_some()
+                && input.copy.is_none()
+                && input.source.byte_count <= Some(MAX_CONCURRENT_BYTES)
+        };
+        let count = (first_index..inputs.len()).take_while(|x| !is_ordered && is_small(x));
+        first_index + count.count().max(1)
+    }
+
+    async fn save_inputs(
+        &self,
+        loader: &Loader,
+        table: &Table,
+        inputs: &[Input],
+        checked: &CheckedInputs,
     ) -> anyhow::Result<()> {
-        let (loader, schema) = (
-            self.create_loader(client, interrupt)?,
-            &table.definition.schema,
-        );
-        for (index, (input, file)) in inputs.iter().zip(files).enumerate() {
-            let details = if file.is_some() {
-                "{wide_bar} {human_pos}/{human_len} rows"
-            } else {
-                "{human_pos} rows"
-            };
+        let (mut first_index, capacity) = (0, Semaphore::new(MAX_CONCURRENT_BYTES as usize));
+        while first_index < inputs.len() {
+            let group = first_index..self.find_group_end(table, inputs, checked, first_index);
+            let row_count = group
+                .clone()
+                .map(|x| checked.count_rows(x))
+                .sum::<Option<u64>>();
             let bar = start_progress_bar(
-                format!("saving {:?}", input.name),
-                file.as_ref().map(|file| file.row_count),
-                details,
+                match group.len() {
+                    1 => format!("saving {:?}", inputs[first_index].name),
+                    count => format!("saving {count} files"),
+                },
+                row_count,
+                row_count.map_or(
+                    "{human_pos} rows",
+                    |_| "{wide_bar} {human_pos}/{human_len} rows",
+                ),
             )?;
-            let report_progress = |row_count| bar.set_position(row_count);
-            let report_line = |line: &SkippedLine| input.print_note(line);
-            let explain_failure = |error| {
-                let file =
-                    (file.as_ref()).map(|file| (file, loader.can_follow_growth(table, file)));
-                self.explain_failure(error, inputs, index, file)
-            };
-            let report_record = |result: io::Result<()>| {
-                if let Err(error) = result {
-                    input.print_note(format!("state_dir cannot record its length: {error}"));
+            // It is closed at the first failure, so that no further file starts.
+            let (capacity, bar) = (&capacity, &bar);
+            let save_input = async |index: usize| {
+                let byte_count = (inputs[index].source.byte_count.unwrap_or(0)).clamp(
+                    MAX_CONCURRENT_BYTES / MAX_CONCURRENT_FILES as u64,
+                    MAX_CONCURRENT_BYTES,
+                );
+                let _permit = capacity.acquire_many(byte_count as u32).await.ok()?;
+                let reported_count = AtomicU64::new(0);
+                let report_progress = |row_count: u64| {
+                    let previous = reported_count.fetch_max(row_count, Ordering::Relaxed);
+                    bar.inc(row_count.saturating_sub(previous));
+                };
+                let result = self
+                    .save_input(loader, inputs, index, checked, &report_progress)
+                    .await;
+                match &result {
+                    Ok(report) => report_progress(report.row_count),
+                    Err(_) => capacity.close(),
                 }
+                Some((index, result))
             };
-            let (source, skipped_rows) = (&input.source, &self.list_skipped_rows());
-            let report = match (&self.feed, &file) {
-                (Some(name), _) => {
-                    let input = self.build_feed_input(input, options, skipped_rows);
-                    let load = loader.load_feed(input, report_progress, report_line);
-                    let result = load.await.map_err(explain_feed_failure);
-                    if result.as_ref().is_ok_and(|report| report.row_count > 0) {
-                        report_record(block_in_place(|| loader.record_feed(table, source, name)));
+            // A slow file delays only the reports of the later ones.
+            let (mut saves, mut errors) = (
+                FuturesOrdered::from_iter(group.clone().map(|x| Box::pin(save_input(x)))),
+                Vec::new(),
+            );
+            let mut started_end = first_index;
+            while let Some(Some((index, result))) = saves.next().await {
+                started_end = index + 1;
+                match result {
+                    Ok(report) => bar.suspend(|| {
+                        inputs[index]
+                            .print_note(self.describe_input(table, checked, index, &report))
+                    }),
+                    Err(error) => errors.push((index, error)),
+                }
+            }
+            while saves.next().await.is_some() {}
+            bar.finish_and_clear();
+            if !errors.is_empty() {
+                let (index, error) = errors.remove(0);
+                for (index, error) in errors {
+                    inputs[index].print_note(ClientError::from(error));
+                }
+                let error = match self.feed {
+                    Some(_) => explain_feed_failure(error.cause),
+                    None => {
+                        self.explain_failure(error, inputs, checked, index..started_end)
+                            .await
                     }
-                    result
-                }
-                (None, Some(file)) => {
-                    report_record(loader.record_length(table, file));
-                    let load = loader.load_file(file, report_progress);
-                    load.await.map_err(explain_failure)
-                }
-                (None, None) => {
-                    // An earlier input may have lasted beyond an `ALTER TABLE`.
-                    let options = ReadOptions {
-                        field_schema: options.is_headerless.then(|| schema.clone()),
-                        ..options.clone()
-                    };
-                    let load = loader.load_stream(
-                        source,
-                        &options,
-                        skipped_rows,
-                        report_progress,
-                        report_line,
-                    );
-                    load.await.map_err(explain_failure)
-                }
-            };
-            drop(bar);
-            print_note(format!(
-                "{}: {}",
-                input.name,
-                describe_report(
-                    &report.context(input.name.clone())?,
-                    file.is_some() && self.feed.is_none() && !schema.has_primary_key()
-                )
-            ));
+                };
+                return Err(error).context(inputs[index].name.clone());
+            }
+            first_index = group.end;
         }
         Ok(())
     }
 
-    /// Adds how to continue without duplicates. `failed_file` says whether a feed can continue its load.
-    fn explain_failure(
+    fn describe_input(
+        &self,
+        table: &Table,
+        checked: &CheckedInputs,
+        index: usize,
+        report: &LoadReport,
+    ) -> String {
+        if self.mark_loaded {
+            return format!("{} marked as loaded", format_count(report.row_count, "row"));
+        }
+        let is_file = checked.find_file(index).is_some() && self.feed.is_none();
+        let reason = match is_file && !table.definition.schema.has_primary_key() {
+            true => " because an earlier load saved them (--allow-duplicates adds them again)",
+            false => "",
+        };
+        let mut text = describe_report(report, reason);
+        if is_file && reason.is_empty() && !self.upsert && report.skipped_row_count > 0 {
+            text +=
+                "; if skipped rows have since been deleted or changed, --upsert saves them again";
+        }
+        text
+    }
+
+    async fn save_input(
+        &self,
+        loader: &Loader,
+        inputs: &[Input],
+        index: usize,
+        checked: &CheckedInputs,
+        report_progress: &(dyn Fn(u64) + Sync),
+    ) -> Result<LoadReport, WriteError> {
+        let (input, set, skipped_rows) = (&inputs[index], &checked.set, &self.list_skipped_rows());
+        let report_line = |line: &SkippedLine| input.print_note(line);
+        match (&self.feed, checked.find_file(index)) {
+            (Some(_), _) => {
+                let input = self.build_feed_input(input, &set.options, skipped_rows);
+                Ok(Box::pin(loader.load_feed(input, report_progress, report_line)).await?)
+            }
+            (None, Some((_, Some(report)))) => Ok(report.clone()),
+            (None, Some((file, None))) => {
+                Box::pin(loader.load_file(set, file, report_progress)).await
+            }
+            (None, None) => {
+                // An earlier input may have lasted beyond an `ALTER TABLE`.
+                let options = ReadOptions {
+                    field_schema: set.options.is_headerless.then(|| set.schema.clone()),
+                    ..set.options.clone()
+                };
+                let load = loader.load_stream(
+                    &input.source,
+                    &options,
+                    skipped_rows,
+                    report_progress,
+                    report_line,
+                );
+                Box::pin(load).await
+            }
+        }
+    }
+
+    /// Adds how to continue without duplicates. `started` has the failed input and the later ones that started.
+    async fn explain_failure(
         &self,
         mut error: WriteError,
         inputs: &[Input],
-        failed_index: usize,
-        failed_file: Option<(&CheckedFile, bool)>,
+        checked: &CheckedInputs,
+        started: Range<usize>,
     ) -> ClientError {
-        let mut kinds = Vec::from_iter(inputs.iter().map(|input| match &input.source {
-            source if source.is_stream() => InputKind::Stream,
-            source if self.allow_duplicates || source.compare_length().is_ne() && !self.upsert => {
-                InputKind::UnidentifiedFile
-            }
-            _ if input.copy.is_some() => InputKind::CopiedStream,
-            _ => InputKind::ResumableFile,
-        }));
-        if let (InputKind::UnidentifiedFile, Some((file, can_follow_growth))) =
-            (kinds[failed_index], failed_file)
-        {
-            error = file.number_as_stream(error);
-            if can_follow_growth && inputs[failed_index].source.compare_length().is_gt() {
-                kinds[failed_index] = InputKind::GrownFile;
-            }
+        let mut kinds = Vec::new();
+        for (index, input) in inputs.iter().enumerate() {
+            let is_edited = async || match checked.find_file(index) {
+                Some((file, _)) => {
+                    index < started.end && !self.upsert && !file.has_same_start().await
+                }
+                None => false,
+            };
+            kinds.push(match &input.source {
+                source if source.is_stream() => InputKind::Stream,
+                _ if self.allow_duplicates || is_edited().await => InputKind::UnidentifiedFile,
+                _ if input.copy.is_some() => InputKind::CopiedStream,
+                _ => InputKind::ResumableFile,
+            });
         }
+        let failed_index = started.start;
+        let failed_file = (checked.find_file(failed_index)).and_then(|(x, _)| x.get_checked_file());
+        if let (InputKind::UnidentifiedFile, Some(file)) = (kinds[failed_index], failed_file) {
+            error = file.number_as_stream(error);
+        }
+        kinds.drain(failed_index + 1..started.end);
         let advice = build_advice(&error, &self.list_skipped_rows(), &kinds, failed_index);
         let error = ClientError::from(error);
         ClientError {

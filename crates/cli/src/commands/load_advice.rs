@@ -17,8 +17,6 @@ pub enum InputKind {
     ResumableFile,
     /// It adds all rows, because the file has changed or `--allow-duplicates` is given.
     UnidentifiedFile,
-    /// As `UnidentifiedFile`, but a feed can continue its load.
-    GrownFile,
     /// `--create` loaded it as a file, but would stream it into the table that now exists.
     CopiedStream,
     Stream,
@@ -95,14 +93,13 @@ pub fn build_advice(
     advice += &match kinds[failed_index] {
         _ if !has_rows => String::new(),
         InputKind::ResumableFile => format!(
-            ". {} again adds only the missing rows, if the input stays unchanged: one that was edited is added in full",
+            ". {} again adds only the missing rows, if the input stays unchanged or only grows: one that was edited is added in full",
             if can_repeat {
                 "Running the same command"
             } else {
                 "Loading this input"
             }
         ),
-        InputKind::GrownFile => ". The file has grown. If its earlier rows are unchanged, --feed NAME adds only the missing ones: a file that was edited is added in full".to_owned(),
         InputKind::CopiedStream => ". Sending this input through a pipe again duplicates them. To add only the missing rows, write the same input to a file, beside the pipe if that is in a partition, and load it".to_owned(),
         _ if error.unconfirmed_rows.is_empty() => {
             format!(

@@ -1090,8 +1090,6 @@ async fn a_wide_load_resumes_in_the_schema_that_it_started_with() {
             load_in_first_schema(1).await.unwrap().skipped_row_count,
             1_024
         );
-        let error = load_in_first_schema(2).await.unwrap_err();
-        assert!(error.to_string().contains("ALTER TABLE"), "{error}");
     };
     fixture.network.run_until(run).await;
     let head = fixture.network.ledger.state.get_table_head(fixture.table);

@@ -93,6 +93,12 @@ pub enum StateQuery {
     Mutation { table: TableId, requester: Identity },
     /// `list_recoverable_tables`, and `get_table_head` for each. From format 4 on.
     RecoverableTables(Identity),
+    /// `get_load_page` and `find_unrecorded_loads`. From format 6 on.
+    LoadPage {
+        table: TableId,
+        writer: Identity,
+        index: u16,
+    },
 }
 
 impl StateQuery {
@@ -152,6 +158,16 @@ impl StateQuery {
                 _ = (
                     state.get_reservation(table, writer, id),
                     state.find_finished_load(table, writer, id),
+                )
+            }
+            Self::LoadPage {
+                table,
+                writer,
+                index,
+            } => {
+                _ = (
+                    state.get_load_page(table, writer, index),
+                    state.find_unrecorded_loads(table, writer),
                 )
             }
             Self::Cohorts(table) => {

@@ -284,6 +284,10 @@ pub enum Operation {
         kept_views: Vec<crate::ViewId>,
         added_plans: Vec<tallyhouse_plan::QueryPlan>,
     },
+    /// Begins or finishes the load of a file, or names a feed. Needs INSERT.
+    RecordLoad(
+        #[serde(serialize_with = "Extension::<6>::serialize_variant")] Box<crate::LoadUpdate>,
+    ),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ use tallyhouse_schema::CohortId;
 
 use super::{
     governance::{MembershipProposal, Rebalancing},
+    load_records::{LoadPage, UnrecordedLoads},
     runs::{PendingNumbering, RunAllocator},
     tables::DictionaryUsage,
     value_reservation::{FingerprintPage, ValueReservation, ValueReservationId},
@@ -177,6 +178,9 @@ define_collections! {
     RewriteDeadlines: (), TableId => RewriteDeadline;
     /// The [`RewriteOutput::partition`](crate::RewriteOutput::partition) of each rewritten segment.
     SegmentPartitions: TableId, (LaneId, u64) => Partition;
+    /// Keyed by writer and page index. From format 6 on, as is the next.
+    LoadPages: TableId, (Identity, u16) => Arc<LoadPage>;
+    UnrecordedWriters: TableId, Identity => UnrecordedLoads;
 }
 
 /// The latest [`StatementOrder`](crate::StatementOrder) that has executed in a scope.

@@ -10,6 +10,7 @@ use tallyhouse_schema::CohortId;
 use super::{
     entry::*,
     governance::{MembershipProposal, Rebalancing},
+    load_records::{LoadPage, UnrecordedLoads},
 };
 use crate::{
     Access, Account, AggregateTerms, Contribution, DictionaryQuota, Escrow, EscrowId,
@@ -428,6 +429,14 @@ pub trait StateReader: EntrySource {
             (id.expires_at_ms == SessionId::NEVER_EXPIRES).then(|| LoadFingerprint::new(id))?;
         let page = self.get::<FinishedLoads>(&table, &(writer, fingerprint.get_page_index()))?;
         page.iter().copied().find(|x| x.fingerprint == fingerprint)
+    }
+
+    fn get_load_page(&self, table: TableId, writer: Identity, index: u16) -> Arc<LoadPage> {
+        (self.get::<LoadPages>(&table, &(writer, index)).cloned()).unwrap_or_default()
+    }
+
+    fn find_unrecorded_loads(&self, table: TableId, writer: Identity) -> Option<&UnrecordedLoads> {
+        self.get::<UnrecordedWriters>(&table, &writer)
     }
 
     fn list_cohort_writers(&self, table: TableId) -> Vec<((CohortId, Identity), WriterRows)> {

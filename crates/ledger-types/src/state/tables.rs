@@ -141,6 +141,9 @@ pub struct DictionaryHead {
 /// What a table's quotas are checked against.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableUsage {
+    /// The estimated memory of the [`LoadPage`](crate::LoadPage)s' records and links.
+    #[serde(with = "Extension::<6>")]
+    pub load_record_bytes: u64,
     pub deposit: u64,
     /// The fingerprints of finished loads.
     #[serde(with = "Extension::<4>")]

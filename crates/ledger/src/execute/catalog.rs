@@ -239,6 +239,8 @@ impl Executor {
         state.remove_group::<Reservations>(&table);
         state.remove_group::<ReservationCounts>(&table);
         state.remove_group::<FinishedLoads>(&table);
+        state.remove_group::<LoadPages>(&table);
+        state.remove_group::<UnrecordedWriters>(&table);
         state.remove_group::<CohortWriters>(&table);
         Ok(())
     }

@@ -104,6 +104,8 @@ pub(crate) fn classify_entry(entry: &Entry) -> Option<EntryCategory> {
         | Entry::Sessions(..)
         | Entry::CohortWriters(..)
         | Entry::FinishedLoads(..)
+        | Entry::LoadPages(..)
+        | Entry::UnrecordedWriters(..)
         | Entry::Reservations(..) => Some(EntryCategory::Activity),
         Entry::Lanes(.., lane) if lane.membership_version > 0 && lane.row_count == 0 => {
             match lane.id.get_stream_set() {
@@ -371,6 +373,7 @@ impl State {
         Some(
             byte_count as u64
                 + usage.metadata_bytes
+                + usage.load_record_bytes
                 + usage.finished_load_count * (FINISHED_LOAD_BYTES + origin_bytes),
         )
     }
@@ -593,6 +596,11 @@ impl Executor {
                     margin_percent = OVERRIDE_GRANT_PERCENT;
                 }
                 (table, self.is_exempt_grant_change(table, grantee, terms))
+            }
+            // Its rows would not be refused, so a load goes on for a while after the tables are full.
+            Operation::RecordLoad(ref update) => {
+                margin_percent = RESERVED_WRITE_PERCENT;
+                (update.table, false)
             }
             Operation::CreateView { table, .. }
             | Operation::ChangeColumns { table, .. }

@@ -244,6 +244,7 @@ impl Executor {
                 ref link,
             } => self.save_source_mark(signer, table, nonce, link),
             Operation::Vacuum { table } => self.vacuum_table(signer, table),
+            Operation::RecordLoad(ref update) => self.record_load(signer, update),
             Operation::FenceWrites { table } => self.fence_writes(signer, table),
             Operation::RecordKeyedLoad {
                 table,

@@ -182,6 +182,9 @@ impl Executor {
                 // The state does not say whether a longer retention or later rows followed a consent.
                 self.clear_consents(table, None);
             }
+            if is_added(|rules| rules.has_load_records) {
+                self.summarize_unrecorded_loads(table);
+            }
             if is_added(|rules| rules.has_rewrites) {
                 self.schedule_earlier_erasures(table);
             }

@@ -14,6 +14,7 @@ mod generations;
 mod grant_work;
 mod lanes;
 mod liveness_work;
+mod load_records;
 mod manifest_forgeries;
 mod membership;
 mod membership_changes;

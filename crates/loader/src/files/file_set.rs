@@ -1,191 +1,142 @@
-//! What depends on all files of one command.
+//! The files of one command, and what depends on all of them.
 
 use std::{
-    borrow::Cow,
     collections::HashMap,
     path::PathBuf,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, PoisonError},
 };
 
-use tallyhouse_file_formats::{InputError, InputNames, PartitionKey, find_column};
+use tallyhouse_client_types::ClientError;
+use tallyhouse_file_formats::{ReadOptions, Source};
+use tallyhouse_ledger_types::LoadTag;
 use tallyhouse_primitives::Digest;
+use tallyhouse_schema::TableSchema;
+use tallyhouse_writer::FileBytes;
+use tokio::sync::OnceCell;
 
 use crate::{
     CheckedFile,
-    identity::earlier_partitions::{hash_keys, hash_omitted_keys},
+    files::check::report_changed_file,
+    identity::file_id::{FileLocation, hash_prefix},
 };
 
+/// Takes the fraction of a file that has been checked.
+pub type CheckObserver = Box<dyn Fn(f64) + Send + Sync>;
+
 /// The files that are loaded into one table together.
-#[derive(Default)]
 pub struct FileSet {
-    names: InputNames,
-    equal_files: EqualFiles,
+    /// The table's, when the command started.
+    pub schema: TableSchema,
+    pub options: ReadOptions,
+    pub files: Vec<InputFile>,
+    /// The file of a dataset that has each record and each load.
+    claims: Mutex<HashMap<Claim, PathBuf>>,
 }
 
-/// The equal files of a command's dataset. Its clones include later files and their loads.
-#[derive(Clone, Default)]
-pub(crate) struct EqualFiles(Arc<Mutex<Dataset>>);
-
-#[derive(Default)]
-struct Dataset {
-    /// For each digest, the files that have it, in the command's order.
-    copies: HashMap<Digest, Vec<FileCopy>>,
-    /// The file that continues each earlier load so far.
-    load_paths: HashMap<Digest, PathBuf>,
-    /// The digests under which a file needs no copy index, because its load has more keys.
-    unused_digests: HashMap<PathBuf, Vec<Digest>>,
+#[derive(PartialEq, Eq, Hash)]
+pub(crate) enum Claim {
+    Record(LoadTag),
+    Load(Digest),
 }
 
-struct FileCopy {
-    /// It is canonical.
-    path: PathBuf,
-    /// The hash of the keys in its path that its own id omits.
-    partition: [u64; 2],
-    /// Whether it has a key above a plain directory, which an id may omit.
-    has_optional_keys: bool,
-    /// Whether the digest omits such a key, or precedes the key's added column.
-    has_omitted_keys: bool,
+/// A file with fixed bytes. It is parsed only if its records do not show that it is loaded.
+pub struct InputFile {
+    pub(crate) source: Source,
+    pub(crate) bytes: FileBytes,
+    pub(crate) location: FileLocation,
+    /// Whether it is in a directory argument or in a partition.
+    is_in_dataset: bool,
+    checked: OnceCell<Result<Arc<CheckedFile>, ClientError>>,
+    observer: CheckObserver,
 }
 
-impl EqualFiles {
-    fn lock_dataset(&self) -> MutexGuard<'_, Dataset> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+impl InputFile {
+    pub async fn open(
+        mut source: Source,
+        is_from_directory: bool,
+        observer: CheckObserver,
+    ) -> Result<Self, ClientError> {
+        let prefix = hash_prefix(&source, u64::MAX).await?;
+        source.byte_count = Some(prefix.bytes.byte_count);
+        // Lines that are appended from now on belong to the next load.
+        if prefix.ends_with_line_break {
+            source = source.select_prefix(prefix.bytes.byte_count);
+        }
+        let location = FileLocation::new(&source);
+        Ok(Self {
+            is_in_dataset: is_from_directory || !source.partition_keys.is_empty(),
+            source,
+            bytes: prefix.bytes,
+            location,
+            checked: OnceCell::new(),
+            observer,
+        })
     }
 
-    pub fn count_files(&self, digest: &Digest) -> usize {
-        self.lock_dataset().copies.get(digest).map_or(0, Vec::len)
+    /// Returns the same file when it had only `bytes`.
+    pub(crate) fn select_prefix(&self, bytes: FileBytes) -> Self {
+        Self {
+            source: self.source.select_prefix(bytes.byte_count),
+            bytes,
+            location: self.location.clone(),
+            is_in_dataset: self.is_in_dataset,
+            checked: OnceCell::new(),
+            observer: Box::new(|_| {}),
+        }
     }
 
-    /// Returns the number of files that take the first ids with `digest`, which has all their keys.
-    pub fn count_own_files(&self, digest: &Digest) -> usize {
-        let copies = &self.lock_dataset().copies;
-        (copies.get(digest)).map_or(0, |x| x.iter().filter(|x| !x.has_omitted_keys).count())
+    /// Returns `None` unless the file has been parsed in the schema of its command.
+    pub fn get_checked_file(&self) -> Option<&CheckedFile> {
+        self.checked.get()?.as_deref().ok()
     }
 
-    pub fn has_partition(&self, digest: &Digest, partition: [u64; 2]) -> bool {
-        let copies = &self.lock_dataset().copies;
-        (copies.get(digest)).is_some_and(|copies| copies.iter().any(|x| x.partition == partition))
+    /// Returns whether loading the file again would continue this load.
+    pub async fn has_same_start(&self) -> bool {
+        let prefix = hash_prefix(&self.source, self.bytes.byte_count).await;
+        prefix.is_ok_and(|prefix| prefix.bytes == self.bytes)
     }
-}
 
-impl Dataset {
-    /// Returns the files with `digest` before `file`, that one, and those after it.
-    fn split_copies(
+    pub(crate) async fn check_rows(
         &self,
-        digest: &Digest,
-        file: &CheckedFile,
-    ) -> Option<(&[FileCopy], &FileCopy, &[FileCopy])> {
-        let (copies, path) = (self.copies.get(digest)?, file.dataset_path.as_ref()?);
-        let index = copies.iter().position(|x| x.path == *path)?;
-        Some((&copies[..index], &copies[index], &copies[index + 1..]))
-    }
-}
-
-impl CheckedFile {
-    /// Returns whether `key` is above a plain directory, and its column was added to the table.
-    pub(crate) fn is_added_key(&self, key: &PartitionKey) -> bool {
-        let column = find_column(&self.schema, &self.options, &key.name);
-        !key.is_adjacent && column.is_some_and(|x| self.schema.columns()[x].history.is_added)
-    }
-
-    /// Records that this file continues the load `id`, unless an earlier one does.
-    pub(crate) fn take_load(&self, id: Digest) {
-        if let Some(path) = self.dataset_path.clone() {
-            let paths = &mut self.equal_files.lock_dataset().load_paths;
-            paths.entry(id).or_insert(path);
+        schema: &TableSchema,
+        options: &ReadOptions,
+    ) -> Result<Arc<CheckedFile>, ClientError> {
+        let file = CheckedFile::check(self.source.clone(), schema, options, &self.observer).await;
+        // Its record must not have the rows of other bytes.
+        if hash_prefix(&self.source, u64::MAX).await?.bytes != self.bytes {
+            return Err(report_changed_file());
         }
-    }
-
-    /// Records that this file needs no copy index under `digests`.
-    pub(crate) fn release_indexes(&self, digests: &[Digest]) {
-        let entry = self.dataset_path.clone().map(|path| (path, digests.into()));
-        self.equal_files.lock_dataset().unused_digests.extend(entry);
-    }
-
-    /// Returns whether another file of the dataset continues the load `id`.
-    pub(crate) fn is_load_taken(&self, id: Digest) -> bool {
-        let paths = &self.equal_files.lock_dataset().load_paths;
-        (paths.get(&id)).is_some_and(|path| Some(path) != self.dataset_path.as_ref())
-    }
-
-    /// Returns the number of earlier files with `digest` and the same omitted keys.
-    pub(crate) fn count_partition_copies(&self, digest: &Digest) -> Option<usize> {
-        let dataset = self.equal_files.lock_dataset();
-        let (earlier, own, _) = dataset.split_copies(digest, self)?;
-        Some(
-            earlier
-                .iter()
-                .filter(|x| x.partition == own.partition)
-                .count(),
-        )
-    }
-
-    /// Returns this file with its final copy indexes. The files without optional keys come first, and
-    /// those whose loads have more keys do not count.
-    pub(crate) fn renumber_copies(&self) -> Cow<'_, Self> {
-        let (dataset, mut file) = (self.equal_files.lock_dataset(), Cow::Borrowed(self));
-        for (digest, index) in &self.copy_indexes {
-            let Some((earlier, own, later)) = dataset.split_copies(digest, self) else {
-                continue;
-            };
-            let needs_index = |copy: &&FileCopy| {
-                (dataset.unused_digests.get(&copy.path)).is_none_or(|x| !x.contains(digest))
-            };
-            let earlier = earlier
-                .iter()
-                .filter(|x| own.has_optional_keys || !x.has_optional_keys);
-            let later = later
-                .iter()
-                .filter(|x| own.has_optional_keys && !x.has_optional_keys);
-            let count = earlier.filter(needs_index).chain(later).count();
-            if count != *index {
-                file.to_mut().copy_indexes.insert(*digest, count);
-            }
-        }
-        file
+        file.map(Arc::new).map_err(ClientError::invalid)
     }
 }
 
 impl FileSet {
-    /// Fails if `file` and an earlier one have names with different symbols for one column.
-    ///
-    /// The files of a directory or a partition are parts of one dataset, so each gets its own load
-    /// id even if it has the rows of an earlier one.
-    pub fn add_file(
-        &mut self,
-        file: &mut CheckedFile,
-        is_from_directory: bool,
-    ) -> Result<(), InputError> {
-        self.names.merge_names(&file.names, &file.schema)?;
-        file.equal_files = self.equal_files.clone();
-        if (is_from_directory || !file.source.partition_keys.is_empty())
-            && let Some(path) = &file.source.path
-        {
-            // The copy of a stream has no name.
-            let path = path.canonicalize().unwrap_or_else(|_| path.clone());
-            let partition = (file.list_unread_keys())
-                .map_or_else(|| hash_omitted_keys(file), |keys| hash_keys(keys.iter()));
-            let mut dataset = self.equal_files.lock_dataset();
-            for digest in &file.prefix_digests {
-                let copies = dataset.copies.entry(*digest).or_default();
-                let index = (copies.iter().position(|x| x.path == path)).unwrap_or(copies.len());
-                file.copy_indexes.insert(*digest, index);
-                if index == copies.len() {
-                    copies.push(FileCopy {
-                        path: path.clone(),
-                        partition,
-                        has_optional_keys: file.all_partition_keys.iter().any(|x| !x.is_adjacent),
-                        has_omitted_keys: (file.all_partition_keys.iter()).any(|x| {
-                            match file.is_added_key(x) {
-                                true => *digest != file.rows_digest,
-                                false => !x.is_in_load_id,
-                            }
-                        }),
-                    });
-                }
-            }
-            file.dataset_path = Some(path);
+    pub fn new(schema: &TableSchema, options: &ReadOptions, files: Vec<InputFile>) -> Self {
+        Self {
+            schema: schema.clone(),
+            options: options.clone(),
+            files,
+            claims: Mutex::default(),
         }
-        Ok(())
+    }
+
+    /// Returns the rows of `file` in the command's schema. It parses a file at most once.
+    pub async fn check_file(&self, file: &InputFile) -> Result<Arc<CheckedFile>, ClientError> {
+        let check = || file.check_rows(&self.schema, &self.options);
+        file.checked.get_or_init(check).await.clone()
+    }
+
+    /// Returns whether another file has `claim`. Equal files of a dataset are separate loads.
+    pub(crate) fn is_taken(&self, claim: &Claim, file: &InputFile) -> bool {
+        let claims = self.claims.lock().unwrap_or_else(PoisonError::into_inner);
+        file.is_in_dataset
+            && (claims.get(claim)).is_some_and(|path| Some(path) != file.location.path.as_ref())
+    }
+
+    /// Gives `claim` to `file`, unless it is taken.
+    pub(crate) fn try_claim(&self, claim: Claim, file: &InputFile) -> bool {
+        let mut claims = self.claims.lock().unwrap_or_else(PoisonError::into_inner);
+        (file.location.path.as_ref().filter(|_| file.is_in_dataset))
+            .is_none_or(|path| claims.entry(claim).or_insert_with(|| path.clone()) == path)
     }
 }

@@ -13,9 +13,12 @@ use tallyhouse_writer::{
 };
 
 use crate::{
-    CheckedFile, Loader,
+    CheckedFile, FileSet, InputFile, Loader,
     files::load::report_interrupt,
-    identity::earlier_schemas::list_readings,
+    identity::{
+        file_id::{FileLocation, list_tags},
+        planner::Planner,
+    },
     streams::load::{Flush, RowCollector, merge_ranges},
 };
 
@@ -126,21 +129,55 @@ impl Loader {
         if writer.get_end_offset() == 0 {
             return Ok(false);
         }
-        let mut source = file.source.clone();
-        source.partition_keys.clone_from(&file.all_partition_keys);
         // Only a feed's reading has the texts, and only a load's has a last record without a line break.
         for is_feed in [true, false] {
             let options = ReadOptions {
                 is_feed,
                 ..file.options.clone()
             };
-            let collector = RowCollector::new(&source, &file.schema, &options, Vec::new(), &|_| {});
+            let collector =
+                RowCollector::new(&file.source, &file.schema, &options, Vec::new(), &|_| {});
             let records = self.read_records(&feed, collector, 0);
-            if writer.match_earlier_values(&file.schema, records).await {
+            if writer.match_saved_records(&file.schema, records).await {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Finishes the load of the start of `source`, if it has one with rows after a feed's `position`. Returns
+    /// its rows as a stream counts them, and the number that were missing.
+    async fn finish_loaded_prefix(
+        &self,
+        source: &Source,
+        (schema, options): (&TableSchema, &ReadOptions),
+        position: u64,
+        is_dry_run: bool,
+    ) -> Result<Option<(u64, u64)>, ClientError> {
+        let options = ReadOptions {
+            is_feed: false,
+            // The earlier load may have kept a total that is no longer the last row.
+            rejects_total_row: false,
+            ..options.clone()
+        };
+        let file = InputFile::open(source.clone(), false, Box::new(|_| {})).await?;
+        let set = FileSet::new(schema, &options, Vec::new());
+        loop {
+            let history = self.open_history().await?;
+            let planner = Planner::new(self, &set, &history)?;
+            let prefix = self.run_until_interrupted(planner.find_loaded_prefix(&file, position));
+            let Some(prefix) = prefix.await? else {
+                return Ok(None);
+            };
+            let report = match is_dry_run {
+                true => Some(LoadReport::default()),
+                false => self.run_plan(&planner, prefix.plan, &|_| {}).await?,
+            };
+            if let Some(report) = report {
+                let saved_count = report.row_count - report.skipped_row_count;
+                return Ok(Some((prefix.stream_row_count, saved_count)));
+            }
+        }
     }
 
     async fn run_feed(
@@ -158,8 +195,11 @@ impl Loader {
         if let Some(offset) = input.first_row {
             writer.seek_to_offset(offset)?;
             writer.pin_start();
-        } else if !is_dry_run {
-            self.record_feed_start(feed.table(), input.source, input.name);
+        }
+        let is_whole_file = input.first_row.is_none() && !input.source.is_stream();
+        if is_whole_file {
+            let tags = FileLocation::new(input.source).derive_feed_tags(&feed.open_records());
+            writer.set_links(list_tags(tags));
         }
         let first_offset = input.first_row.unwrap_or(0);
         // Saved rows need not be valid in today's columns.
@@ -173,45 +213,17 @@ impl Loader {
                 .map_err(ClientError::invalid)?
         };
         let (schema, mut added_count) = (&feed.table().definition.schema, 0);
-        let find_prefix = Box::pin(self.find_loaded_prefix(
-            feed.table(),
-            input.source,
-            schema,
-            &options,
-            writer.get_position(),
-        ));
-        let prefix = self.interrupt.run_until_cancelled(find_prefix).await;
-        if let Some(prefix) = prefix.ok_or_else(report_interrupt)?? {
-            // That load may have been interrupted.
-            if !is_dry_run {
-                let report = Box::pin(self.load_file(&prefix.file, |_| {})).await?;
-                added_count = report.row_count - report.skipped_row_count;
+        if is_whole_file && !(self.allows_duplicates || self.is_upsert || self.flags.assumes_new) {
+            let position = writer.get_position();
+            let prefix =
+                self.finish_loaded_prefix(input.source, (schema, &options), position, is_dry_run);
+            if let Some((row_count, saved_count)) = Box::pin(prefix).await? {
+                added_count = saved_count;
+                writer.set_loaded_prefix(row_count);
+                skipped_rows.push(0..row_count);
             }
-            writer.set_loaded_prefix(first_offset + prefix.get_stream_rows().end);
-            skipped_rows.push(prefix.get_stream_rows());
         }
         let skipped_rows = merge_ranges(&skipped_rows);
-        let schemas = feed.table().definition.list_schemas();
-        let schemas = schemas.map_err(ClientError::invalid)?;
-        // `ALTER TABLE` can change the values of the same fields.
-        if writer.lacks_texts() && schemas.len() > 1 && !input.source.is_stream() {
-            for mut reading in list_readings(&schemas, &options) {
-                reading.options.ignores_extra_columns = true;
-                reading.options.allows_missing_columns = true;
-                let (schema, skipped_rows) = (&reading.schema, skipped_rows.clone());
-                let collector = RowCollector::new(
-                    input.source,
-                    schema,
-                    &reading.options,
-                    skipped_rows,
-                    &|_| {},
-                );
-                let records = self.read_records(&feed, collector, first_offset);
-                if writer.match_earlier_values(schema, records).await {
-                    break;
-                }
-            }
-        }
         let collector = RowCollector::new(
             input.source,
             schema,

@@ -23,11 +23,8 @@ _CONVERTED_BOOLEANS_METADATA = {"tallyhouse.has_converted_booleans": "true"}
 _PADDED_NUMBERS_METADATA = {"tallyhouse.has_padded_numbers": "true"}
 
 
-def convert_to_arrow(data: Any) -> tuple[pa.Table, pa.Table | None]:
-    """Return the pandas, Polars or Arrow table `data` in types that Parquet can hold.
-
-    The second table is the conversion of releases 0.1 and 0.2, if it has other values.
-    """
+def convert_to_arrow(data: Any) -> pa.Table:
+    """Return the pandas, Polars or Arrow table `data` in types that Parquet can hold."""
     if isinstance(data, get_loaded_types("pandas", "DataFrame")):
         has_index = any(data.index.names)
         levels = map(data.index.get_level_values, range(data.index.nlevels if has_index else 0))
@@ -42,7 +39,6 @@ def convert_to_arrow(data: Any) -> tuple[pa.Table, pa.Table | None]:
     else:
         # The loader would add a pandas index in the metadata, which is no column of this table.
         table, sources = pa.table(data).replace_schema_metadata(), []
-    date_columns = {}
     for index, (name, column) in enumerate(zip(table.column_names, table.columns, strict=True)):
         if pa.types.is_dictionary(column.type) and column.type.value_type == pa.string_view():
             chunks = [x.dictionary.cast(pa.large_string()).take(x.indices) for x in column.chunks]
@@ -53,7 +49,6 @@ def convert_to_arrow(data: Any) -> tuple[pa.Table, pa.Table | None]:
             and (corrected := correct_objects(column, values)) is not None
         ):
             table = table.set_column(index, name, corrected)
-            date_columns[index] = column
     for index, values in enumerate(sources):
         if values and has_converted_booleans(values):
             metadata = _CONVERTED_BOOLEANS_METADATA
@@ -63,8 +58,7 @@ def convert_to_arrow(data: Any) -> tuple[pa.Table, pa.Table | None]:
             continue
         field = table.field(index).with_metadata(metadata)
         table = table.set_column(index, field, table.column(index))
-    earlier_columns = [date_columns.get(*entry) for entry in enumerate(table.columns)]
-    return table, pa.table(earlier_columns, names=table.column_names) if date_columns else None
+    return table
 
 
 def _check_series_indexes(data: Mapping[str, Any]) -> None:

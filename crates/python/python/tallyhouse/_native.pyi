@@ -18,7 +18,6 @@ class Connection:
         self,
         table: str,
         path: str,
-        earlier_path: str | None,
         options: dict[str, bool | int | str | None],
         timeout: float,
     ) -> tuple[tuple[int, int, int, str | None], str | None]: ...

@@ -95,16 +95,9 @@ def _encode_scalar(value: object) -> tuple[str | None, str]:
     raise InvalidRequestError(f"a parameter of type {type(value).__name__} is not supported")
 
 
-def _write_parquet(data: Any, path: str, allow_duplicates: bool) -> str | None:
-    """Return the path of a second file, if that identifies an earlier release's load of `data`."""
+def _write_parquet(data: Any, path: str) -> None:
     try:
-        table, earlier_table = convert_to_arrow(data)
-        pq.write_table(table, path)
-        if allow_duplicates or earlier_table is None:
-            return None
-        earlier_path = f"{path}.earlier"
-        pq.write_table(earlier_table, earlier_path)
-        return earlier_path
+        pq.write_table(convert_to_arrow(data), path)
     except (pa.ArrowException, OSError, OverflowError, TypeError, ValueError) as error:
         raise InvalidRequestError(f"data cannot be converted to Arrow: {error}") from error
 
@@ -193,9 +186,9 @@ class Connection:
         }
         with tempfile.TemporaryDirectory(prefix="tallyhouse-") as directory:
             path = os.path.join(directory, "rows.parquet")
-            earlier_path = _write_parquet(data, path, allow_duplicates)
+            _write_parquet(data, path)
             native = self._get_open_native()
-            fields, notice = native.append_file(table, path, earlier_path, options, timeout)
+            fields, notice = native.append_file(table, path, options, timeout)
         if notice:
             warnings.warn(notice, stacklevel=2)
         return Receipt(*fields)

@@ -11,8 +11,7 @@ use tallyhouse_client::{
 };
 use tallyhouse_file_formats::{ReadOptions, Source};
 use tallyhouse_ledger_types::{StateReader, TableId};
-use tallyhouse_loader::{CheckedFile, FeedInput, Loader};
-use tempfile::NamedTempFile;
+use tallyhouse_loader::{FeedInput, Loader};
 use tokio::time::{Instant, advance, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -66,19 +65,22 @@ async fn execute_sql(
 /// Loads `text` as `tallyhouse load --allow-missing-columns` does: as a file, or as the feed `feed`.
 async fn load_text(
     client: Arc<Client>,
-    text: String,
+    (file_name, text): (String, String),
     feed: Option<&str>,
     rule: OnConflict,
     timeout: Duration,
 ) -> Result<Outcome, ClientError> {
-    let (file, name) = (NamedTempFile::new().unwrap(), parse_table_name(TABLE_NAME)?);
-    fs::write(&file, text).unwrap();
-    let source = Source::from_path(file.path()).unwrap();
+    // Each run has another directory, as on another machine.
+    let (directory, name) = (tempfile::tempdir().unwrap(), parse_table_name(TABLE_NAME)?);
+    let path = directory.path().join(file_name);
+    fs::write(&path, text).unwrap();
+    let source = Source::from_path(&path).unwrap();
     let options = ReadOptions {
         allows_missing_columns: true,
         ..ReadOptions::default()
     };
     let loader = Loader {
+        flags: Default::default(),
         connection: client.connection().clone(),
         table: resolve_name(&name, client.namespace()),
         timeout,
@@ -96,11 +98,7 @@ async fn load_text(
         };
         loader.load_feed(input, |_| {}, |_| {}).await?;
     } else {
-        let table = client.find_table(&name, Instant::now() + timeout).await?;
-        let definition = table.to_input_table().definition;
-        let options = (options.apply_renames(&definition)).map_err(ClientError::invalid)?;
-        let file = CheckedFile::check(source, &definition.schema, &options, |_| {}).await;
-        (loader.load_file(&file.map_err(ClientError::invalid)?, |_| {})).await?;
+        loader.load_source(source, &options).await?;
     }
     Ok(Outcome::Done(None))
 }
@@ -134,11 +132,15 @@ impl Simulation {
         let sql = match operation {
             Operation::Insert(rows, rule) => format_insert(rows, *rule),
             Operation::Load(rows, rule) => {
-                return load_text(client, format_csv(rows), None, *rule, timeout).boxed_local();
+                let file = (format!("{}.csv", rows.salt), format_csv(rows));
+                return load_text(client, file, None, *rule, timeout).boxed_local();
             }
             Operation::Feed(parts, rule) => {
-                let text = parts.iter().map(format_json_lines).collect();
-                return load_text(client, text, Some("calls"), *rule, timeout).boxed_local();
+                let file = (
+                    "calls.json".into(),
+                    parts.iter().map(format_json_lines).collect(),
+                );
+                return load_text(client, file, Some("calls"), *rule, timeout).boxed_local();
             }
             Operation::Update(filter, assignment) => {
                 let assignment = format_assignment(assignment, names);

@@ -47,7 +47,8 @@ struct Generator {
     next_number: u32,
     columns: BTreeMap<ColumnId, String>,
     written_ids: Vec<(User, Range<i64>)>,
-    files: Vec<(User, RowSet)>,
+    /// Each with the id up to which it can grow.
+    files: Vec<(User, RowSet, i64)>,
     feeds: BTreeMap<User, Vec<RowSet>>,
     is_node_down: bool,
     lacks_noise: bool,
@@ -202,25 +203,39 @@ impl Generator {
             _ => self.rng.random_range(2..100),
         };
         let writer = self.choose(&WRITERS);
-        let (writer, rows) = self.draw_rows(writer, row_count);
-        self.files.push((writer, rows.clone()));
-        let rule = self.draw_conflict_rule(&[OnConflict::Fail, OnConflict::Replace]);
-        Some((writer, Operation::Load(rows, rule)))
+        let (writer, mut rows) = self.draw_rows(writer, row_count);
+        let end_id = rows.ids.end;
+        if rows.is_growing() {
+            rows.ids.end -= self.rng.random_range(0..row_count.min(60));
+        }
+        self.files.push((writer, rows.clone(), end_id));
+        Some(self.draw_load(writer, rows, &[OnConflict::Fail, OnConflict::Replace]))
+    }
+
+    fn draw_load(&mut self, writer: User, rows: RowSet, rules: &[OnConflict]) -> (User, Operation) {
+        // A run without `--upsert` finishes an interrupted upsert of the grown file, with all of its rows.
+        let rule = self.draw_conflict_rule(if rows.is_growing() {
+            &rules[..1]
+        } else {
+            rules
+        });
+        (writer, Operation::Load(rows, rule))
     }
 
     fn draw_repeated_load(&mut self) -> Option<(User, Operation)> {
         // Recent files are the ones that were interrupted, and whose rows have changed.
         let max_file_count = self.choose(&[1, 2, usize::MAX]);
-        let files = self.files.iter().rev().take(max_file_count);
-        let (writer, mut rows) = files.choose(&mut self.rng)?.clone();
-        if self.rng.random() {
+        let files = self.files.iter_mut().rev().take(max_file_count);
+        let (writer, rows, end_id) = files.choose(&mut self.rng)?;
+        rows.ids.end = (*end_id).min(rows.ids.end + self.rng.random_range(0..3) * 7);
+        let (writer, mut rows) = (*writer, rows.clone());
+        if !rows.is_growing() && self.rng.random() {
             for (column, name) in &mut rows.columns {
                 *name = self.columns.get(column).unwrap_or(name).clone();
             }
         }
         let rules = [OnConflict::Fail, OnConflict::Fail, OnConflict::Replace];
-        let rule = self.draw_conflict_rule(&rules);
-        Some((writer, Operation::Load(rows, rule)))
+        Some(self.draw_load(writer, rows, &rules))
     }
 
     fn draw_feed(&mut self) -> Option<(User, Operation)> {

@@ -43,7 +43,8 @@ pub struct Step {
 #[derive(Debug, Clone)]
 pub enum Operation {
     Insert(RowSet, OnConflict),
-    /// Loads a CSV file. Equal row sets are the same file, whatever their names of columns.
+    /// Loads a CSV file. Equal row sets are the same file, whatever their names of columns. So are those
+    /// of a [growing](RowSet::is_growing) file.
     Load(RowSet, OnConflict),
     /// Replays the user's feed from its start.
     Feed(Vec<RowSet>, OnConflict),
@@ -142,6 +143,11 @@ impl From<(User, Operation)> for Step {
 }
 
 impl RowSet {
+    /// Returns whether later loads of this file can have further ids. It keeps its name and its header.
+    pub fn is_growing(&self) -> bool {
+        self.salt % 2 == 0
+    }
+
     pub fn iter_rows(&self) -> impl Iterator<Item = (i64, Row)> {
         self.ids.clone().map(|id| {
             // Half of the rows are equal in all row sets, so that some upserts change nothing.

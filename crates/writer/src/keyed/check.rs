@@ -1,9 +1,6 @@
 //! Checks the keys of whole inputs before a row is sent.
 
-use std::{
-    pin::pin,
-    sync::{Arc, atomic::Ordering},
-};
+use std::{pin::pin, sync::Arc};
 
 use futures::{Stream, TryStreamExt};
 use tallyhouse_client_types::ClientError;
@@ -16,7 +13,6 @@ use tokio::{
 
 use super::{
     Attempts, KeyedWriter, OnConflict, WriterState,
-    index::KeyLookup,
     rows::{KeyHash, UNIQUE_VIOLATION_SQLSTATE, format_key, hash_keys, hash_values},
 };
 use crate::{
@@ -34,6 +30,8 @@ pub struct KeyCheck<'a> {
     state: MutexGuard<'a, WriterState>,
     /// That of the next input.
     pub on_conflict: OnConflict,
+    /// The index of the first row of the next input's batches.
+    pub first_row: u64,
     /// The rows of the earlier inputs that will be live.
     earlier_rows: FirstRows,
     /// Whether the writer is known to have `UPDATE`, without which an upsert has conflicts too.
@@ -54,6 +52,7 @@ impl KeyedWriter {
             writer: self,
             state: self.state.lock().await,
             on_conflict,
+            first_row: 0,
             earlier_rows: FirstRows::default(),
             can_update: false,
         }
@@ -68,6 +67,7 @@ impl KeyCheck<'_> {
         batches: impl Stream<Item = Result<RowBatch, ClientError>>,
     ) -> Result<(), ClientError> {
         let (mut batches, mut input) = (pin!(batches), InputProgress::default());
+        input.row_count = self.first_row;
         while let Some(rows) = batches.try_next().await? {
             let result = self.check_batch(&mut input, rows).await;
             // A duplicate key reports a state.
@@ -121,28 +121,23 @@ impl KeyCheck<'_> {
                 return Ok(None);
             }
             let mut index = index.lock().await;
-            let lookup = KeyLookup {
-                rows: &rows,
-                keys: &keys,
-                first_input_row: Some(first_row),
-            };
-            let found = index.find_keys(client, &state, lookup).await?;
-            let parts = state.fetch_rows(client, &found.positions).await?;
-            Ok(Some((state, found, parts)))
+            let confirmed_count = state.count_confirmed_rows(Some(first_row), keys.len());
+            let positions =
+                (index.find_keys(client, &state, &rows, &keys[confirmed_count..])).await?;
+            let parts = state.fetch_rows(client, &positions).await?;
+            Ok(Some((state, confirmed_count, parts)))
         };
-        let Some((state, found, parts)) = retry_until(attempts.deadline, look_up).await? else {
+        let Some((state, confirmed_count, parts)) = retry_until(attempts.deadline, look_up).await?
+        else {
             self.can_update = true;
             return Ok(());
         };
-        if let Some(load_id) = found.load_id {
-            writer.load_id.store(load_id, Ordering::Relaxed);
-        }
         let skips_equal_rows = matches!(on_conflict, OnConflict::SkipEqual(_));
         // An upsert keeps the last row of a key within one batch, without replacing any.
         let mut batch_rows = FirstRows::default();
         for (row, key) in keys.iter().enumerate() {
             let digest = hash_values(get_values(row));
-            let is_omitted = found.outcomes.contains_key(key)
+            let is_omitted = row < confirmed_count
                 || get_row_day(schema, &rows, row).is_some_and(|day| day < first_day);
             let batch_row = batch_rows.get(key).filter(|_| !on_conflict.can_replace());
             let earlier_row =
@@ -160,14 +155,14 @@ impl KeyCheck<'_> {
             batch_rows.insert(*key, (digest, is_omitted));
         }
         input.rows.extend(batch_rows);
-        if parts.is_empty() && found.outcomes.is_empty() {
+        if parts.is_empty() {
             return Ok(());
         }
         let (encoder, on_conflict) = (encoder.clone(), self.on_conflict.clone());
         let update_privilege = state.update_privilege.clone();
         let resolution = run_encoding(keys.len(), move || {
             let (stored, now_ms) = (
-                (&*state.table, parts, &found.outcomes),
+                (&*state.table, parts, confirmed_count),
                 encoder.client.clock().now_ms(),
             );
             on_conflict.resolve_rows(stored, (encoder.schema(), &*rows), &keys, false, now_ms)

@@ -11,19 +11,14 @@ use std::{
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyhouse_client_types::{ClientError, TableSnapshot};
 use tallyhouse_connection::Connection;
-use tallyhouse_ledger_types::{
-    KeyHistory, LaneId, LoadProgress, ROW_INDEX_BITS, Rejection, RowId, SegmentId,
-};
+use tallyhouse_ledger_types::{KeyHistory, ROW_INDEX_BITS, Rejection, RowId, SegmentId};
 use tallyhouse_plan::{Expr, StepFunction};
-use tallyhouse_primitives::{I256, Level};
+use tallyhouse_primitives::I256;
 use tallyhouse_rpc::messages::state::StateEvidence;
 use tallyhouse_schema::{CohortId, RowBatch, Value, encode_text};
 use tallyhouse_storage::VerifiedRows;
 
-use super::{
-    earlier_runs::{EarlierOutcome, EarlierOutcomes, KeyRetractions},
-    rows::{KeyHash, RowDecoder},
-};
+use super::rows::{KeyHash, RowDecoder};
 use crate::{
     encoder::run_encoding,
     holders::{MAX_CONCURRENT_SEGMENTS, RowFilter, RowIds, Segment, count_rows},
@@ -48,25 +43,14 @@ pub(super) struct KeyState {
     /// Whether another write has a lease.
     pub is_paused: bool,
     pub update_privilege: Result<(), Rejection>,
-    /// The ids that the earlier runs of a load may have had.
-    pub load_ids: Vec<u64>,
-    /// The union over those ids.
-    pub progress: LoadProgress,
-}
-
-/// Rows to look up, with their keys.
-#[derive(Clone, Copy)]
-pub(super) struct KeyLookup<'a> {
-    pub rows: &'a RowBatch,
-    pub keys: &'a [KeyHash],
-    /// The index of the first row in the input of a repeatable load.
-    pub first_input_row: Option<u64>,
+    /// The first rows of a load's input that its runs have saved, or found equal.
+    pub confirmed_count: u64,
 }
 
 /// Where a row is stored until the next rewrite.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct RowPosition {
-    /// The [`LaneId::to_numbers`], which take less memory.
+    /// The [`LaneId::to_numbers`](tallyhouse_ledger_types::LaneId::to_numbers), which take less memory.
     lane: (u8, u16),
     segment_index: u64,
     offset: u32,
@@ -83,12 +67,11 @@ impl RowPosition {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct KeyEntry {
-    pub id: RowId,
+struct KeyEntry {
+    id: RowId,
     position: RowPosition,
-    pub load_id: u64,
-    pub cohort: CohortId,
-    pub day: i32,
+    cohort: CohortId,
+    day: i32,
 }
 
 /// A row, or the retraction of the row `source`.
@@ -98,22 +81,10 @@ struct KeyChange {
     source: Option<RowId>,
 }
 
-/// What a table has under some keys.
-#[derive(Default)]
-pub(super) struct FoundKeys {
-    /// The live rows of the keys without an outcome.
-    pub positions: Vec<RowPosition>,
-    pub outcomes: EarlierOutcomes,
-    /// The one of [`KeyState::load_ids`] that a row has.
-    pub load_id: Option<u64>,
-}
-
 /// The live rows of one writer. It follows the table's lanes, and is never stored.
 #[derive(Default)]
 pub(super) struct KeyIndex {
     entries: foldhash::HashMap<KeyHash, KeyEntry>,
-    /// Only a load needs them.
-    retractions: Option<KeyRetractions>,
     /// The rows of each segment that `entries` covers.
     row_counts: BTreeMap<SegmentId, u32>,
     /// The [`KeyHistory::saved_row_count`] of those rows.
@@ -163,16 +134,10 @@ impl KeyState {
             .await
     }
 
-    /// Returns an id above those in the retraction lanes, and at most that of any later one.
-    pub fn compute_next_retraction_id(&self, connection: &Connection) -> RowId {
-        let bits = connection.genesis().geometry().row_bits(Level::Segment);
-        (self.segments.iter())
-            .filter(|(id, ..)| matches!(id.lane, LaneId::Retraction(_)))
-            .map(|(id, root, _)| {
-                RowId::new(id.lane, (id.index << bits) + u64::from(root.row_count))
-            })
-            .max()
-            .unwrap_or_default()
+    /// Returns how many of `row_count` rows are confirmed, if the first has that index in a load's input.
+    pub fn count_confirmed_rows(&self, first_input_row: Option<u64>, row_count: usize) -> usize {
+        let count = first_input_row.map_or(0, |row| self.confirmed_count.saturating_sub(row));
+        count.min(row_count as u64) as usize
     }
 
     /// Returns a predicate that at least the rows with the keys of `rows` pass.
@@ -236,7 +201,6 @@ fn list_changes(
                 entry: KeyEntry {
                     id: *id,
                     position: RowPosition::new(part.proof.segment, part.proof.offsets[row]),
-                    load_id: label.load_id,
                     cohort,
                     day: decoder.read_day(row),
                 },
@@ -248,55 +212,40 @@ fn list_changes(
 }
 
 impl KeyIndex {
-    fn new(state: &KeyState) -> Self {
-        Self {
-            retractions: (!state.load_ids.is_empty()).then(KeyRetractions::default),
-            ..Self::default()
-        }
-    }
-
-    /// `state` is no older than in earlier calls.
+    /// Returns the live rows with `keys`, which are among those of `rows`. `state` is no older than in
+    /// earlier calls.
     pub async fn find_keys(
         &mut self,
         connection: &Connection,
         state: &KeyState,
-        lookup: KeyLookup<'_>,
-    ) -> Result<FoundKeys, ClientError> {
-        if self.retractions.is_none() && !state.load_ids.is_empty() {
-            *self = Self::new(state);
-        }
+        rows: &RowBatch,
+        keys: &[KeyHash],
+    ) -> Result<Vec<RowPosition>, ClientError> {
         let (table, dictionaries) = (&state.table.table, &state.table.dictionaries);
         let Some(own) = Expr::match_writer(
             &table.definition.schema,
             dictionaries,
             connection.identity(),
-        ) else {
-            return Ok(FoundKeys::default());
+        )
+        .filter(|_| !keys.is_empty()) else {
+            return Ok(Vec::new());
         };
         let quorum = connection.get_membership().max_faulty_clusters() + 1;
         let expected = state.history.saved_row_count - self.saved_row_count;
-        if lookup.keys.len() <= MAX_SEARCHED_KEYS
+        if rows.row_count() <= MAX_SEARCHED_KEYS
             && self.row_counts.is_empty()
             && expected > MIN_SEARCH_ROWS + self.searched_row_count / SEARCHED_ROWS_PER_READ
         {
             self.searched_row_count += table.head.count_stored_rows() * quorum as u64;
             let (predicate, mut partial) = (
-                Expr::all([own.clone(), state.match_keys(lookup.rows)]),
-                Self::new(state),
+                Expr::all([own.clone(), state.match_keys(rows)]),
+                Self::default(),
             );
             let changes = state
                 .fetch_changes(connection, &predicate, &partial.row_counts, quorum)
                 .await?;
             partial.apply_changes(state, changes);
-            let found = partial.select_keys(state, lookup);
-            // Only the whole index shows that a load has no live row.
-            if found
-                .outcomes
-                .values()
-                .all(|x| !matches!(x, EarlierOutcome::SharedWithDeletedLoad(_)))
-            {
-                return Ok(found);
-            }
+            return Ok(partial.select_keys(keys));
         }
         let mut changes = Vec::new();
         // The count differs if a holder has omitted a row, or if the ledger has removed expired ones. After a
@@ -310,21 +259,14 @@ impl KeyIndex {
             }
         }
         self.apply_changes(state, changes);
-        Ok(self.select_keys(state, lookup))
+        Ok(self.select_keys(keys))
     }
 
-    fn select_keys(&self, state: &KeyState, lookup: KeyLookup<'_>) -> FoundKeys {
-        let find_outcomes = |x: &KeyRetractions| x.find_outcomes(state, &self.entries, lookup);
-        let (outcomes, load_id) =
-            (self.retractions.as_ref().map(find_outcomes)).unwrap_or_default();
-        let other_keys = (lookup.keys.iter()).filter(|key| !outcomes.contains_key(*key));
-        FoundKeys {
-            positions: Vec::from_iter(
-                other_keys.filter_map(|key| Some(self.entries.get(key)?.position)),
-            ),
-            outcomes,
-            load_id,
-        }
+    fn select_keys(&self, keys: &[KeyHash]) -> Vec<RowPosition> {
+        Vec::from_iter(
+            keys.iter()
+                .filter_map(|key| Some(self.entries.get(key)?.position)),
+        )
     }
 
     /// Removes the entries of replaced segments, and keeps only those of the moved rows and retractions in
@@ -359,7 +301,6 @@ impl KeyIndex {
             let first_days = retention.list_first_days();
             if self.first_days != first_days {
                 (self.entries).retain(|_, x| retention.is_live(x.cohort, x.day));
-                (self.retractions.iter_mut()).for_each(|x| x.remove_expired(retention));
                 self.first_days = first_days;
             }
             changes.retain(|x| retention.is_live(x.entry.cohort, x.entry.day));
@@ -373,7 +314,6 @@ impl KeyIndex {
             if self.entries.get(&key).is_some_and(|x| x.id == source) {
                 self.entries.remove(&key);
             }
-            (self.retractions.iter_mut()).for_each(|x| x.add_retraction(key, entry));
         }
         self.row_counts = (state
             .segments

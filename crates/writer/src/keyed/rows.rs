@@ -13,7 +13,6 @@ use tallyhouse_schema::{
 use tallyhouse_sql::{ConflictAction, Datum, SqlState};
 use tallyhouse_storage::{RowProof, VerifiedRows};
 
-use super::earlier_runs::{EarlierOutcome, EarlierOutcomes};
 use crate::retention::{count_expired_rows, get_first_day, get_row_day};
 
 pub(super) const UNIQUE_VIOLATION_SQLSTATE: &str = "23505";
@@ -26,8 +25,8 @@ pub(super) type KeyHash = [u8; 16];
 pub enum OnConflict {
     Fail,
     /// Skips it if all values are equal, or if it has expired. Otherwise fails. It also skips each row that
-    /// a load with one of these input ids has confirmed, even if it has since been deleted or updated.
-    SkipEqual(Arc<[Digest]>),
+    /// a run of the load with this id has confirmed, even if it has since been deleted or updated, or has expired.
+    SkipEqual(Digest),
     Replace,
     /// As `Replace`, but stores no second copy of an equal row.
     ReplaceChanged,
@@ -73,8 +72,6 @@ pub(super) struct RowCounts {
     pub row_count: usize,
     /// Those of them that have no effect.
     pub skipped_count: usize,
-    /// The skipped rows with [`EarlierOutcome::Erased`].
-    pub erased_count: u64,
     /// The rows that expire at once.
     pub expired_count: u64,
 }
@@ -171,10 +168,10 @@ impl OnConflict {
         }
     }
 
-    pub(super) fn get_input_ids(&self) -> &[Digest] {
+    pub(super) fn get_input_id(&self) -> Option<Digest> {
         match self {
-            Self::SkipEqual(ids) => ids,
-            Self::Fail | Self::Replace | Self::ReplaceChanged | Self::Evaluate(_) => &[],
+            Self::SkipEqual(id) => Some(*id),
+            Self::Fail | Self::Replace | Self::ReplaceChanged | Self::Evaluate(_) => None,
         }
     }
 
@@ -211,9 +208,10 @@ impl OnConflict {
 
     /// Applies `rows`, which have `keys` and the columns of `schema`, in order and up to the first error.
     /// `parts` are the live rows of `table` with those keys. `can_update` says that the writer has `UPDATE`.
+    /// The first `confirmed_count` rows are skipped.
     pub(super) fn resolve_rows(
         &self,
-        (table, parts, outcomes): (&TableSnapshot, Vec<VerifiedRows>, &EarlierOutcomes),
+        (table, parts, confirmed_count): (&TableSnapshot, Vec<VerifiedRows>, usize),
         (schema, rows): (&TableSchema, &RowBatch),
         keys: &[KeyHash],
         can_update: bool,
@@ -234,32 +232,15 @@ impl OnConflict {
                 });
             }
         }
-        let (mut row_count, mut skipped_count, mut skipped_expired_count) = (0, 0, 0);
-        let mut erased_count = 0;
+        let (mut row_count, mut skipped_count) = (confirmed_count, confirmed_count);
+        let mut skipped_expired_count = 0;
         let (first_day, mut has_equal_rows) = (get_first_day(&table.table.head), false);
-        let result = keys.iter().try_for_each(|key| {
+        let result = keys[confirmed_count..].iter().try_for_each(|key| {
             let values = Vec::from_iter(rows.columns.iter().map(|x| x[row_count].clone()));
             let is_expired = matches!(self, Self::SkipEqual(_))
                 && get_row_day(schema, rows, row_count).is_some_and(|day| day < first_day);
-            match (outcomes.get(key), indexes.get(key).map(|x| &mut versions[*x])) {
-                (Some(EarlierOutcome::Saved), _) => skipped_count += 1,
-                (Some(EarlierOutcome::Erased), _) => {
-                    skipped_count += 1;
-                    erased_count += 1;
-                }
-                (Some(EarlierOutcome::Undecided), _) => {
-                    return Err(ClientError::invalid(format!(
-                        "an earlier run saved rows of this input in format 4, and since a compaction the table does not show whether the row with {} was deleted or never saved; to save the input's rows, including deleted and updated ones, use --upsert, or else leave this input out",
-                        format_key(schema, &values)
-                    )));
-                }
-                (Some(EarlierOutcome::SharedWithDeletedLoad(load_id)), _) => {
-                    return Err(ClientError::invalid(format!(
-                        "an earlier run found the row with {} in load_id '{load_id:016x}', and all rows of that load have since been deleted; to save the input's rows, including deleted and updated ones, use --upsert",
-                        format_key(schema, &values)
-                    )));
-                }
-                (None, None) => {
+            match indexes.get(key).map(|x| &mut versions[*x]) {
+                None => {
                     indexes.insert(*key, versions.len());
                     versions.push(Version {
                         id: None,
@@ -267,11 +248,11 @@ impl OnConflict {
                         is_new: true,
                     });
                 }
-                (None, Some(_)) if is_expired => {
+                Some(_) if is_expired => {
                     skipped_count += 1;
                     skipped_expired_count += 1;
                 }
-                (None, Some(version)) => match self.resolve_row(schema, version, values)? {
+                Some(version) => match self.resolve_row(schema, version, values)? {
                     Some(values) => (version.values, version.is_new) = (values, true),
                     None => {
                         skipped_count += 1;
@@ -309,7 +290,6 @@ impl OnConflict {
             counts: RowCounts {
                 row_count,
                 skipped_count,
-                erased_count,
                 expired_count: expired_count.map_err(ClientError::invalid)? + skipped_expired_count,
             },
             has_equal_rows,

@@ -137,7 +137,7 @@ async fn a_rewrite_voids_an_update_and_renews_the_key_index() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_load_without_recorded_progress_restores_no_compacted_row() {
+async fn a_resumed_load_restores_no_compacted_row() {
     let directory = tempfile::tempdir().unwrap();
     let (mut network, table) = start_keyed_table(directory.path()).await;
     let run_writes = async {
@@ -145,17 +145,17 @@ async fn a_load_without_recorded_progress_restores_no_compacted_row() {
         let open_load =
             || KeyedWriter::open_load(&table.connection, &table.name, TIMEOUT, Some(id));
         let (rows, first_run) = (RowBatch::from_rows(2, rows), open_load().await.unwrap());
-        // As in format 4, it records no progress.
-        (first_run.save_rows(rows.clone(), OnConflict::Fail).await).unwrap();
+        let first_rows =
+            first_run.save_input_rows(rows.copy_rows(0..1), 0, OnConflict::SkipEqual(id));
+        first_rows.await.unwrap();
         table
             .save_rows(table.select_row(1).await, false)
             .await
             .unwrap();
         table.run_vacuum().await;
         let second_run = open_load().await.unwrap();
-        let result = second_run.save_input_rows(rows, 0, OnConflict::SkipEqual([id].into()));
-        let error = result.await.unwrap_err().cause;
-        assert!(error.message.contains("deleted or never saved"), "{error}");
+        let report = second_run.save_input_rows(rows, 0, OnConflict::SkipEqual(id));
+        assert_eq!(report.await.unwrap().skipped_row_count, 1);
         assert_eq!(table.read_table().await.table.head.row_count, 1);
     };
     network.run_until(run_writes).await;

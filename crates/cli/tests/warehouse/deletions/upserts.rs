@@ -159,7 +159,10 @@ async fn answers_have_the_last_version_of_each_key_although_a_holder_hides_rows(
     .await;
     let rows = create_rows(150..300, WRITER);
     let error = writer
-        .save_rows(build_batch(&rows), OnConflict::SkipEqual([].into()))
+        .save_rows(
+            build_batch(&rows),
+            OnConflict::SkipEqual(Default::default()),
+        )
         .await
         .unwrap_err();
     assert!(
