@@ -1,5 +1,6 @@
 """A file's rows are saved once, whatever flags, directories and feeds its commands have."""
 
+import json
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -347,3 +348,58 @@ def test_marked_file_is_skipped_and_can_grow(owner: User, tmp_path: Path) -> Non
     owner.run_command("load", "marked", path)
     owner.run_command("load", "marked", write_ids(path, 1, 2))
     assert read_ids(owner, "marked") == [2]
+
+
+def test_show_loads_and_feeds_list_the_records_of_a_key(network: Network, tmp_path: Path) -> None:
+    owner = network.owner
+    owner.run_sql(f"CREATE TABLE listed {KEYED_COLUMNS}")
+    path = tmp_path / "log.csv"
+    for ids in ([1, 2], [1, 2, 3]):
+        owner.run_command("load", "listed", write_ids(path, *ids))
+    owner.run_command("load", "--feed=night", "listed", "-", stdin="id\n7\n8\n")
+    loads = owner.query_rows("SHOW LOADS ON listed")
+    assert [row[1:5] for row in loads] == [["finished", 1, 2, 7], ["finished", 3, 1, 9]]
+    assert all(row[0].endswith("/log.csv") for row in loads)
+    assert [row[:3] for row in owner.query_rows("SHOW FEEDS ON listed")] == [["night", None, 2]]
+    owner.run_sql(f"DELETE FROM listed WITH (load_id = '{loads[1][5]}')")
+    assert read_ids(owner, "listed") == [1, 2, 7, 8]
+    assert network.writer.query_rows("SHOW LOADS ON listed") == []
+
+
+@pytest.mark.parametrize("mode", ["file", "pipe", "feed"])
+def test_rejected_rows_are_written_once_and_the_others_saved(
+    owner: User, tmp_path: Path, mode: str
+) -> None:
+    table, rejects, path = f"rejects_{mode}", tmp_path / "rejects.jsonl", tmp_path / "log.csv"
+    owner.run_sql(f"CREATE TABLE {table} (id INT NOT NULL, note TEXT)")
+    path.write_text('id,note\n1,a\nx,"b\nc"\n3,d,e\n4,f\n')
+
+    def load_rows(max_count: int, *flags: str, code: int = 0) -> str:
+        arguments = [f"--rejects={rejects}", f"--max-errors={max_count}", *flags, table]
+        arguments += {"file": [str(path)], "pipe": ["-"], "feed": ["--feed=log", str(path)]}[mode]
+        return owner.run_command(
+            "load", *arguments, stdin=path.read_text(), expected_code=code
+        ).stderr
+
+    assert "line 5" in load_rows(1, "--dry-run", code=2)
+    rejects.write_text("")
+    assert "2 invalid rows not saved" in load_rows(2)
+    if mode != "pipe":
+        load_rows(2)
+    rows = [json.loads(line) for line in rejects.read_text().splitlines()]
+    expected = [(3, "id", 'x,"b\nc"'), (5, None, "3,d,e")]
+    assert [(row["line"], row["column"], row["record"]) for row in rows] == expected
+    assert read_ids(owner, table) == [1, 4]
+
+
+def test_grown_file_continues_after_its_rejected_rows(owner: User, tmp_path: Path) -> None:
+    """An earlier record becomes valid, and the last one was rejected while it was incomplete."""
+    owner.run_sql("CREATE TABLE regrown (id INT, teu INT, note TEXT)")
+    text, path = "id,teu,note\n1,x,a\n2,2,a\n3,3,a\n4,4,a\n", tmp_path / "log.csv"
+    command = "load", f"--rejects={tmp_path}/rejects", "--max-errors=2", "regrown", path
+    path.write_text(text[: text.index("3,a")])
+    owner.run_command(*command)
+    owner.run_sql("ALTER TABLE regrown DROP teu")
+    path.write_text(text)
+    owner.run_command(*command)
+    assert read_ids(owner, "regrown") == [2, 3, 4]

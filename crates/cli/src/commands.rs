@@ -14,6 +14,7 @@ mod keygen;
 mod line_reader;
 mod load;
 mod load_advice;
+mod load_rejects;
 mod localnet;
 mod network;
 mod network_arguments;

@@ -203,6 +203,8 @@ impl Client {
             Statement::ShowDroppedTables => self.show_dropped_tables(deadline).await?,
             Statement::ShowOwner(table) => self.show_owner(&table, deadline).await?,
             Statement::ShowQuotas(table) => self.show_quotas(&table, deadline).await?,
+            Statement::ShowLoads(table) => Box::pin(self.show_loads(&table, deadline)).await?,
+            Statement::ShowFeeds(table) => Box::pin(self.show_feeds(&table, deadline)).await?,
             Statement::ShowUsage(table) => self.show_usage(&table, deadline).await?,
             Statement::ShowGrants(table) => self.show_grants(table.as_ref(), deadline).await?,
             Statement::Insert(insert) => {
@@ -383,6 +385,8 @@ impl Client {
             Statement::ShowDroppedTables => Listing::DroppedTables.list_columns(),
             Statement::ShowOwner(_) => Listing::Owner.list_columns(),
             Statement::ShowQuotas(_) => Listing::Quotas.list_columns(),
+            Statement::ShowLoads(_) => Listing::Loads.list_columns(),
+            Statement::ShowFeeds(_) => Listing::Feeds.list_columns(),
             Statement::ShowUsage(_) => Listing::Usage.list_columns(),
             Statement::ShowGrants(_) => Listing::Grants.list_columns(),
             _ => Default::default(),

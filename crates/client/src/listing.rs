@@ -1,6 +1,7 @@
 //! Statements that describe tables, grants and plans from the verified state.
 
 mod lifecycle;
+mod loads;
 mod membership;
 
 use std::sync::Arc;
@@ -36,6 +37,8 @@ pub(crate) enum Listing {
     Replication,
     Retention,
     Quotas,
+    Loads,
+    Feeds,
     Plan,
     Account,
     Audit,
@@ -134,6 +137,22 @@ impl Listing {
                 ("limit", BigInt),
                 ("remedy", Text),
             ],
+            Self::Loads => &[
+                ("file", Text),
+                ("status", Text),
+                ("first_row", BigInt),
+                ("row_count", BigInt),
+                ("byte_count", BigInt),
+                ("load_id", Text),
+                ("started_at", TimestampTz),
+                ("finished_at", TimestampTz),
+            ],
+            Self::Feeds => &[
+                ("feed", Text),
+                ("partition", Text),
+                ("position", BigInt),
+                ("started_at", TimestampTz),
+            ],
             Self::Account => &[
                 ("balance", BigInt),
                 ("escrowed", BigInt),
@@ -210,6 +229,10 @@ impl Listing {
 
 pub(crate) fn to_text(value: impl ToString) -> Datum {
     Datum::Text(value.to_string().into())
+}
+
+pub(crate) fn to_timestamp(time_ms: u64) -> Datum {
+    Datum::TimestampTz((time_ms as i64).saturating_mul(1_000))
 }
 
 pub(crate) fn to_integer(value: impl Into<Option<u64>>) -> Datum {

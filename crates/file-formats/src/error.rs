@@ -44,6 +44,17 @@ impl InputError {
         }
     }
 
+    /// Returns the error of an invalid row that follows `max_count` rejected ones.
+    pub fn exceed_limit(&self, max_count: u64) -> Self {
+        Self {
+            cause: format!(
+                "{}; more than --max-errors {max_count} rows are invalid",
+                self.cause
+            ),
+            ..self.clone()
+        }
+    }
+
     pub fn in_column(self, name: &str) -> Self {
         Self {
             column: Some(name.to_owned()),

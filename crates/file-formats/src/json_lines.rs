@@ -145,6 +145,9 @@ impl JsonParser {
                 }
             }
             rows.locate_value_errors(|| lines.advance_to(offset));
+            if self.options.max_rejected_rows.is_some() {
+                rows.record_invalid_text(line);
+            }
             if self.options.is_feed {
                 rows.record_row_text(line);
             }

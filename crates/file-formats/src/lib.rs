@@ -10,6 +10,7 @@ mod options;
 mod parquet;
 mod pipeline;
 mod record_hash;
+mod rejects;
 mod source;
 mod text;
 mod totals;
@@ -31,6 +32,7 @@ pub use options::{
     ReaderVersion, ShellLines,
 };
 pub use pipeline::{Batch, Batches, ParsedRows, RowNotes, SkippedLine};
+pub use rejects::RejectedRow;
 pub use source::{Pass, Source, read_file};
 pub use totals::ColumnTotals;
 pub use values::parser::ValueParser;

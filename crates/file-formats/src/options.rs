@@ -161,6 +161,8 @@ pub struct ReadOptions {
     pub ignores_extra_columns: bool,
     /// Fills nullable columns that the input lacks with NULL.
     pub allows_missing_columns: bool,
+    /// Sets up to this many invalid rows aside, instead of failing at the first.
+    pub max_rejected_rows: Option<u64>,
     /// The input belongs to a feed, so its last record may still be growing.
     pub is_feed: bool,
     pub version: ReaderVersion,

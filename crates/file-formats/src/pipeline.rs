@@ -12,7 +12,7 @@ use tallyhouse_schema::{RowBatch, TableSchema, Value};
 use tokio::sync::mpsc;
 
 use crate::{
-    InputError, Location, error::quote_text, record_hash::hash_record, source::Pass,
+    InputError, Location, RejectedRow, error::quote_text, record_hash::hash_record, source::Pass,
     totals::is_total_label, values::parser::ValueParser,
 };
 
@@ -60,6 +60,10 @@ pub struct RowNotes {
     /// The indexes of the row and the column, and the error, of each invalid value, which is NULL. Its row
     /// is valid if the column has been dropped meanwhile.
     pub invalid_values: Vec<(usize, usize, InputError)>,
+    /// The index and the record of each invalid row, under [`ReadOptions::max_rejected_rows`](crate::ReadOptions).
+    pub invalid_texts: Vec<(usize, String)>,
+    /// The rows that a load has set aside, each with the index of the next row. They have placeholders too.
+    pub rejected_rows: Vec<(usize, RejectedRow)>,
     /// For each blank record that a flag would make a row: the index of the next row, and that flag.
     pub optional_rows: Vec<(usize, &'static str)>,
     /// In a feed, the hash of each row's text.
@@ -301,9 +305,12 @@ impl<T: Send + 'static> Batches<T> {
         open: impl FnOnce() -> Result<TaskReader, InputError> + Send + 'static,
         map: impl Fn(RowBatch) -> T + Send + Sync + 'static,
         position: Arc<AtomicU64>,
+        max_thread_count: u64,
     ) -> Self {
+        let core_count = thread::available_parallelism().map_or(1, usize::from);
         // The threads of the global pool do not exist in a forked process.
         let pool = rayon::ThreadPoolBuilder::new()
+            .num_threads(max_thread_count.min(core_count as u64) as usize)
             .build()
             .expect("the process can start threads");
         let (sender, outputs) = mpsc::channel(MAX_QUEUED_TASKS.min(2 * pool.current_num_threads()));

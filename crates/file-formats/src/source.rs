@@ -52,6 +52,8 @@ const UNSUPPORTED_FORMATS: [(&[u8], &str); 9] = [
         "a PDF document, expected CSV, JSON Lines or Parquet",
     ),
 ];
+/// The bytes of a file, which may be compressed, for each thread that parses it.
+const MIN_THREAD_BYTES: u64 = 16 << 10;
 /// On Linux, each opening of it has its own position.
 const STANDARD_INPUT_PATH: &str = "/dev/stdin";
 
@@ -323,8 +325,21 @@ impl Source {
         let (source, schema, options) = (self.clone(), schema.clone(), options.clone());
         let position = Arc::<AtomicU64>::default();
         let task_position = position.clone();
-        let open = move || source.open_tasks(pass, &schema, &options, task_position);
-        Batches::start(open, map, position)
+        let open = move || {
+            if pass != Pass::Load || options.max_rejected_rows.is_none() {
+                return source.open_tasks(pass, &schema, &options, task_position);
+            }
+            let mut read_task =
+                source.open_tasks(Pass::Resume, &schema, &options, task_position)?;
+            let remove_invalid_rows = |Task { parse, progress }| Task {
+                parse: Box::new(|| parse().remove_invalid_rows()),
+                progress,
+            };
+            Ok(Box::new(move || Ok(read_task()?.map(remove_invalid_rows))))
+        };
+        // A small file has few tasks, and many such files are read at once.
+        let max_thread_count = (self.byte_count).map_or(u64::MAX, |x| 1 + x / MIN_THREAD_BYTES);
+        Batches::start(open, map, position, max_thread_count)
     }
 
     fn open_tasks(

@@ -8,7 +8,7 @@ mod streams;
 pub use files::{
     check::CheckedFile,
     file_set::{CheckObserver, FileSet, InputFile},
-    load::{FileError, FileStatus, Loader, PendingRows, RecordFlags},
+    load::{FileError, FileStatus, Loader, PendingRows, RecordFlags, RejectSink},
 };
 pub use messages::{
     parser::{Message, MessageParser},

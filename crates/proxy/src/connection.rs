@@ -124,9 +124,8 @@ impl Effect {
         match statement {
             Query(_) | Explain(_) | Analyze(_) | ShowTables | ShowDroppedTables | ShowOwner(_)
             | Describe(_) | ShowViews(_) | AuditView(_) | AuditNoise(_) | ShowUsage(_)
-            | ShowReplication(_) | ShowRetention(_) | ShowQuotas(_) | ShowGrants(_) => {
-                Self::Nothing
-            }
+            | ShowReplication(_) | ShowRetention(_) | ShowQuotas(_) | ShowLoads(_)
+            | ShowFeeds(_) | ShowGrants(_) => Self::Nothing,
             Insert(insert) if !insert.has_conflict_clause() => Self::Rows {
                 table: insert.table.clone(),
                 row_count: insert.row_count(),

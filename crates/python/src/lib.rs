@@ -375,6 +375,7 @@ impl Connection {
         );
         let loader = Loader {
             flags: Default::default(),
+            reject_row: None,
             connection,
             table,
             timeout,

@@ -135,6 +135,10 @@ pub enum Statement {
     ShowRetention(TableName),
     /// `SHOW QUOTAS ON table`.
     ShowQuotas(TableName),
+    /// `SHOW LOADS ON table`.
+    ShowLoads(TableName),
+    /// `SHOW FEEDS ON table`.
+    ShowFeeds(TableName),
     /// `AUDIT [MATERIALIZED] VIEW name` or `AUDIT INDEX name`.
     AuditView(TableName),
     /// `AUDIT NOISE ON table`.

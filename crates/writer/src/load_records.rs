@@ -19,7 +19,10 @@ use tallyhouse_primitives::{Digest, codec};
 use tallyhouse_schema::CohortId;
 use tokio::time::Instant;
 
-use crate::cipher::DeterministicCipher;
+use crate::{
+    cipher::DeterministicCipher,
+    placement::{derive_load_id, format_load_id},
+};
 
 const MAX_PAGES_PER_READ: usize = 32;
 const MAX_CONCURRENT_READS: usize = 8;
@@ -129,6 +132,11 @@ impl LoadRecords {
     pub fn derive_tag(&self, name: &impl Serialize) -> LoadTag {
         let digest = Digest::hash_value("tallyhouse/load-tag/v6", &(self.secret, name));
         LoadTag(std::array::from_fn(|index| digest.0[index]))
+    }
+
+    /// Returns the name of the load `id` in `DELETE` and `UPDATE`.
+    pub fn format_load_id(&self, id: Digest) -> String {
+        format_load_id(derive_load_id(&self.client, id))
     }
 
     async fn read_pages(&self, indexes: Vec<u16>) -> Result<(), ClientError> {

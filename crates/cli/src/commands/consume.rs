@@ -81,6 +81,7 @@ impl Arguments {
         let client = self.profile.open_client()?;
         let loader = Loader {
             flags: Default::default(),
+            reject_row: None,
             connection: client.connection().clone(),
             table: resolve_name(&parse_table_name(&self.table)?, client.namespace()),
             timeout: self.timeout,

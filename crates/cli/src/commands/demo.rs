@@ -109,6 +109,7 @@ impl Party {
         write_shipments(path, 0..LOADED_ROW_COUNT, false)?;
         let loader = Loader {
             flags: Default::default(),
+            reject_row: None,
             is_upsert: false,
             connection: connection.clone(),
             table: definition.name.clone(),

@@ -7,7 +7,10 @@ use std::{
     io::{self, Write},
     ops::Range,
     path::{Path, PathBuf},
-    sync::atomic::{AtomicU64, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
@@ -21,7 +24,7 @@ use tallyhouse_client::{
 use tallyhouse_file_formats::{ReadOptions, SkippedLine, Source, check_table_logs, list_directory};
 use tallyhouse_ledger_types::Table;
 use tallyhouse_loader::{
-    FeedInput, FileError, FileSet, FileStatus, InputFile, Loader, RecordFlags,
+    FeedInput, FileError, FileSet, FileStatus, InputFile, Loader, RecordFlags, RejectSink,
 };
 use tallyhouse_schema::TableSchema;
 use tokio::{sync::Semaphore, task::block_in_place, time::Instant};
@@ -32,6 +35,7 @@ use super::{
         ProfileArguments, exit_on_termination, listen_for_termination, parse_timeout,
     },
     load_advice::{InputKind, build_advice, explain_feed_failure, parse_row_range},
+    load_rejects::RejectsFile,
     read_arguments::ReadArguments,
     table_proposal::{format_create_statement, infer_table_schema},
 };
@@ -96,6 +100,14 @@ pub struct Arguments {
     /// Resume it without these rows, counted from 1, as in 1-500,601-700
     #[arg(long, value_name = "RANGES", value_delimiter = ',', value_parser = parse_row_range)]
     skip_ranges: Vec<Range<u64>>,
+    /// Skip invalid rows, and write each with its error to this file, as JSON Lines
+    #[arg(long, value_name = "FILE", requires = "max_errors")]
+    rejects: Option<PathBuf>,
+    /// Fail if more rows than this are invalid
+    #[arg(long, value_name = "COUNT", requires = "rejects")]
+    max_errors: Option<u64>,
+    #[arg(skip)]
+    rejects_file: Option<Arc<RejectsFile>>,
     /// Fail if the network saves nothing for this long
     #[arg(long, value_name = "SECONDS", default_value = "120", value_parser = parse_timeout)]
     timeout: Duration,
@@ -260,13 +272,24 @@ pub(super) fn describe_report(report: &LoadReport, reason: &str) -> String {
 }
 
 impl Arguments {
-    pub async fn run(self) -> anyhow::Result<()> {
+    pub async fn run(mut self) -> anyhow::Result<()> {
+        let result = Box::pin(self.load_inputs()).await;
+        (self
+            .rejects_file
+            .and_then(|x| x.describe_rows())
+            .into_iter())
+        .for_each(print_note);
+        result
+    }
+
+    async fn load_inputs(&mut self) -> anyhow::Result<()> {
         let early_exit = exit_on_termination("this run saved no rows")?;
         let (client, mut options) = (self.profile.open_client()?, self.read.to_options());
-        options.is_feed = self.feed.is_some();
+        (options.is_feed, options.max_rejected_rows) = (self.feed.is_some(), self.max_errors);
         let name = parse_table_name(&self.table)?;
+        let timeout = self.timeout;
         let find_table = async || {
-            let table = client.find_table(&name, Instant::now() + self.timeout);
+            let table = client.find_table(&name, Instant::now() + timeout);
             table.await.map(|table| table.to_input_table())
         };
         let existing_table = match find_table().await {
@@ -287,6 +310,12 @@ impl Arguments {
             "--feed has {} inputs, expected one pipe or file; give each its own feed name",
             inputs.len()
         );
+        if let Some((path, max_count)) = self.rejects.as_ref().zip(self.max_errors) {
+            let is_resumed = self.feed.is_some() || !self.list_skipped_rows().is_empty();
+            let sources = inputs.iter().map(|input| &input.source);
+            self.rejects_file =
+                Some(RejectsFile::open(path, max_count, is_resumed, sources)?.into());
+        }
         let schema = match &existing_table {
             Some(table) => table.definition.schema.clone(),
             None => {
@@ -467,6 +496,25 @@ impl Arguments {
             if matches!(status, None | Some(FileStatus::Pending(Some(_)))) {
                 values.merge_values(file.dimension_values.clone());
             }
+            let first_row = match status {
+                Some(FileStatus::Pending(Some(pending))) => pending.rows.start,
+                // A feed finds them again.
+                None if !is_streamed => 0,
+                // A file without a valid row needs no load.
+                _ if file.row_count == 0 && !is_streamed => 0,
+                _ => continue,
+            };
+            for (rejects, row) in self
+                .rejects_file
+                .iter()
+                .cycle()
+                .zip(file.iter_rejected_rows(first_row))
+            {
+                let result = rejects
+                    .write_row(&input.source, row)
+                    .map_err(WriteError::from);
+                result.context(input.name.clone())?;
+            }
         }
         // Saving a file checks it too, but neither the later files nor a table yet to be created.
         if is_new_table {
@@ -522,6 +570,9 @@ impl Arguments {
             timeout: self.timeout,
             allows_duplicates: self.allow_duplicates,
             is_upsert: self.upsert,
+            reject_row: (self.rejects_file.clone()).map(|file| {
+                Arc::new(move |source: &_, row: &_| file.write_row(source, row)) as RejectSink
+            }),
             flags: RecordFlags {
                 marks_loaded: self.mark_loaded,
                 assumes_new: self.assume_new,

@@ -147,6 +147,7 @@ async fn a_feed_without_texts_continues_after_a_column_is_replaced() {
     .await;
     let loader = Loader {
         flags: Default::default(),
+        reject_row: None,
         connection: fixture.owner.connection().clone(),
         table: fixture.get_table_name(),
         timeout: TIMEOUT,

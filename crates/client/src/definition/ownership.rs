@@ -14,14 +14,10 @@ use tokio::time::Instant;
 
 use crate::{
     Client,
-    listing::{Listing, to_integer, to_text},
+    listing::{Listing, to_integer, to_text, to_timestamp},
 };
 
 const AMBIGUOUS_TABLE_SQLSTATE: &str = "42P09";
-
-fn to_timestamp(time_ms: u64) -> Datum {
-    Datum::TimestampTz((time_ms as i64).saturating_mul(1_000))
-}
 
 impl Client {
     /// Returns a current header, and the recoverable tables that this key or the key of `namespace`

@@ -208,6 +208,9 @@ impl CsvParser {
                     }
                 }
                 rows.locate_value_errors(|| lines.advance_to(offset));
+                if self.options.max_rejected_rows.is_some() {
+                    rows.record_invalid_text(record);
+                }
                 if self.options.is_feed {
                     rows.record_row_text(record);
                 }

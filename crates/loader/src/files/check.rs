@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 use futures::{Stream, stream};
 use tallyhouse_client_types::ClientError;
 use tallyhouse_file_formats::{
-    Batches, ColumnTotals, InputError, InputNames, PartitionKey, ReadOptions, RowNotes,
-    SkippedLine, Source, ValueParser, build_name_key, check_field_columns, find_column,
+    Batches, ColumnTotals, InputError, InputNames, PartitionKey, ReadOptions, RejectedRow,
+    RowNotes, SkippedLine, Source, ValueParser, build_name_key, check_field_columns, find_column,
 };
 use tallyhouse_ledger_types::{MAX_DICTIONARY_VALUES, TableDefinition};
 use tallyhouse_primitives::Digest;
@@ -42,6 +42,8 @@ pub struct CheckedFile {
     /// The first of the `skipped_line_count` titles, repeated headers and shells' lines.
     pub skipped_lines: Vec<SkippedLine>,
     pub skipped_line_count: usize,
+    /// Each with the index of the next row.
+    pub(crate) rejected_rows: Vec<(u64, RejectedRow)>,
     pub row_count: u64,
     pub dimension_values: DimensionValues,
 }
@@ -105,6 +107,7 @@ impl CheckedFile {
             has_added_columns: false,
             skipped_lines: Vec::new(),
             skipped_line_count: 0,
+            rejected_rows: Vec::new(),
             row_count: 0,
             dimension_values: DimensionValues::default(),
         };
@@ -130,6 +133,22 @@ impl CheckedFile {
     /// Returns the number of skipped records before the index `row` that a stream counts as rows.
     pub(crate) fn count_skipped_records(&self, row: u64) -> usize {
         self.skipped_records.partition_point(|x| *x <= row)
+    }
+
+    /// Returns the number of its rows among the first `stream_row_count` that a stream counts.
+    pub(crate) fn count_rows_before(&self, stream_row_count: u64) -> u64 {
+        let stream_rows = self
+            .skipped_records
+            .iter()
+            .zip(0..)
+            .map(|(x, count)| x + count);
+        stream_row_count - stream_rows.take_while(|x| *x < stream_row_count).count() as u64
+    }
+
+    /// Returns the rejected rows that follow the row before the index `first_row`.
+    pub fn iter_rejected_rows(&self, first_row: u64) -> impl Iterator<Item = &RejectedRow> {
+        let rows = self.rejected_rows.iter();
+        rows.filter_map(move |(next_row, row)| (*next_row >= first_row).then_some(row))
     }
 
     /// Returns `error`, which lists rows of this file, with the numbers that they have in a stream.
@@ -235,6 +254,13 @@ impl CheckedFile {
         self.skipped_line_count += notes.skipped_lines.len();
         self.skipped_lines.extend(notes.skipped_lines);
         self.skipped_lines.truncate(MAX_LISTED_LINES);
+        for (next_row, row) in notes.rejected_rows {
+            let count = self.rejected_rows.len() as u64;
+            if Some(count) == self.options.max_rejected_rows {
+                return Err(row.error.exceed_limit(count));
+            }
+            (self.rejected_rows).push((self.row_count + next_row as u64, row));
+        }
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use std::{ops::Range, pin::pin, sync::Arc, time::Duration};
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyhouse_client_types::ClientError;
 use tallyhouse_connection::Connection;
-use tallyhouse_file_formats::{InputNames, ReadOptions, Source};
+use tallyhouse_file_formats::{InputNames, ReadOptions, RejectedRow, Source};
 use tallyhouse_ledger_types::TableName;
 use tallyhouse_primitives::Digest;
 use tallyhouse_writer::{Load, LoadHistory, LoadOptions, LoadReport, RecordChange, WriteError};
@@ -36,9 +36,13 @@ pub struct Loader {
     /// Makes each row replace the one that its writer has with the same primary key.
     pub is_upsert: bool,
     pub flags: RecordFlags,
+    /// Takes each invalid row of a stream or a feed, which is then skipped. An error ends the input there.
+    pub reject_row: Option<RejectSink>,
     /// Ends a load early, once the rows that were already sent have an outcome.
     pub interrupt: CancellationToken,
 }
+
+pub type RejectSink = Arc<dyn Fn(&Source, &RejectedRow) -> Result<(), ClientError> + Send + Sync>;
 
 /// What a user says about files whose records leave a doubt.
 #[derive(Debug, Clone, Copy, Default)]
@@ -54,7 +58,7 @@ pub struct RecordFlags {
 /// The rows of a file that a command is about to save.
 pub struct PendingRows {
     pub file: Arc<CheckedFile>,
-    pub(crate) rows: Range<u64>,
+    pub rows: Range<u64>,
     /// `None` makes every run a new load.
     pub(crate) id: Option<Digest>,
     pub(crate) schema_version: u16,

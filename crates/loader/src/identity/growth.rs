@@ -19,8 +19,7 @@ use crate::{
 /// The start of a file, whose load has begun.
 pub(crate) struct LoadedPrefix {
     pub plan: Plan,
-    /// Its rows that the whole file has too, and their number as a stream counts them.
-    pub row_count: u64,
+    /// The rows that the whole file has too, as a stream counts them.
     pub stream_row_count: u64,
 }
 
@@ -100,7 +99,7 @@ impl Planner<'_> {
             return Ok(None);
         };
         let details = &plan.record.details;
-        let (mut row_count, mut stream_row_count) = (details.row_count, details.stream_row_count);
+        let (row_count, mut stream_row_count) = (details.row_count, details.stream_row_count);
         let end = hash_prefix(&file.source, details.bytes.byte_count).await?;
         if !(end.ends_with_line_break || end.precedes_line_break || details.bytes == file.bytes) {
             let prefix = file.select_prefix(details.bytes);
@@ -108,14 +107,16 @@ impl Planner<'_> {
                 self.read_recorded_rows(&prefix, details).await?,
                 row_count - 1,
             );
-            if read_row(&prefix.source, &rows, last_row).await
+            if rows.count_skipped_records(row_count) > rows.count_skipped_records(last_row) {
+                // The last record was no row, but its complete form can be one.
+                stream_row_count -= 1;
+            } else if read_row(&prefix.source, &rows, last_row).await
                 != read_row(&file.source, &rows, last_row).await
             {
                 if last_row == 0 {
                     return Ok(None);
                 }
-                row_count = last_row;
-                stream_row_count = last_row + rows.count_skipped_records(last_row) as u64;
+                stream_row_count -= 1;
                 let index = last_row - details.first_row;
                 let may_be_saved = rows.schema.has_primary_key()
                     || self.history.has_reserved_row(details.id, index).await?
@@ -132,15 +133,17 @@ impl Planner<'_> {
         }
         Ok(Some(LoadedPrefix {
             plan,
-            row_count,
             stream_row_count,
         }))
     }
 
-    /// Makes `plan`, which begins a load of a whole file, save only the rows after `prefix`.
-    pub fn continue_prefix(&self, plan: &mut Plan, prefix: LoadedPrefix) {
+    /// Makes `plan`, which begins a load of all `rows` of a file, save only the rows after `prefix`.
+    pub fn continue_prefix(&self, plan: &mut Plan, rows: &CheckedFile, prefix: LoadedPrefix) {
         let (details, earlier) = (&mut plan.record.details, &prefix.plan.record);
-        details.first_row = prefix.row_count;
+        // Which records are rows can depend on the columns and the flags.
+        details.first_row = rows
+            .count_rows_before(prefix.stream_row_count)
+            .min(rows.row_count);
         details.first_bytes = Some(earlier.get_first_bytes());
         let input = (details.id, details.first_row);
         details.id = Digest::hash_value("tallyhouse/loaded-suffix/v6", &input);

@@ -135,6 +135,7 @@ impl<'a> Planner<'a> {
             allows_missing_columns: false,
             rejects_total_row: false,
             is_feed: false,
+            max_rejected_rows: None,
             earlier_names: Vec::new(),
             field_schema: None,
             ..self.set.options.clone()
@@ -308,7 +309,16 @@ impl<'a> Planner<'a> {
                 (true, _) => None,
                 (false, false) => Some(rows),
                 // Such a load resumes by its row count, and replaces rows of the current schema.
-                (false, true) => Some(self.read_current_rows(file).await?),
+                (false, true) => {
+                    let rows = self.read_current_rows(file).await?;
+                    if rows.row_count != details.row_count {
+                        return Err(ClientError::invalid(format!(
+                            "the file has {} valid rows, but had {} when its load began; use --upsert",
+                            rows.row_count, details.row_count
+                        )));
+                    }
+                    Some(rows)
+                }
             }
         };
         Ok(Plan {
@@ -426,7 +436,7 @@ impl<'a> Planner<'a> {
         if is_new && !(self.loader.is_upsert || flags.marks_loaded || flags.assumes_new) {
             self.check_feeds(file, &rows).await?;
             match self.find_loaded_prefix(file, 0).await? {
-                Some(prefix) => self.continue_prefix(&mut plan, prefix),
+                Some(prefix) => self.continue_prefix(&mut plan, &rows, prefix),
                 None => self.check_unrecorded_loads(file, &rows)?,
             }
         }

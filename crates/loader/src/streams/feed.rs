@@ -1,6 +1,6 @@
 //! Loads of pipes and growing files, which continue at a position in the signed state.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tallyhouse_client_types::{ClientError, ErrorKind};
@@ -135,8 +135,9 @@ impl Loader {
                 is_feed,
                 ..file.options.clone()
             };
-            let collector =
+            let mut collector =
                 RowCollector::new(&file.source, &file.schema, &options, Vec::new(), &|_| {});
+            collector.reject_row = Some(Arc::new(|_, _| Ok(())));
             let records = self.read_records(&feed, collector, 0);
             if writer.match_saved_records(&file.schema, records).await {
                 return Ok(true);
@@ -224,13 +225,14 @@ impl Loader {
             }
         }
         let skipped_rows = merge_ranges(&skipped_rows);
-        let collector = RowCollector::new(
+        let mut collector = RowCollector::new(
             input.source,
             schema,
             &options,
             skipped_rows,
             &report_skipped_line,
         );
+        collector.reject_row.clone_from(&self.reject_row);
         let records = self.read_records(&feed, collector, first_offset);
         let changes = describe_position_changes(&feed.table().definition)
             .map_err(ClientError::invalid)?

@@ -19,7 +19,7 @@ use tallyhouse_writer::{
 };
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Loader, files::load::report_interrupt};
+use crate::{Loader, RejectSink, files::load::report_interrupt};
 
 /// The longest that a row waits for others before it is sent.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
@@ -63,6 +63,8 @@ pub(crate) struct RowCollector<'a> {
     field_names: BTreeSet<String>,
     source: &'a Source,
     report_skipped_line: &'a (dyn Fn(&SkippedLine) + Sync),
+    /// See [`Loader::reject_row`].
+    pub reject_row: Option<RejectSink>,
 }
 
 impl<'a> RowCollector<'a> {
@@ -93,6 +95,7 @@ impl<'a> RowCollector<'a> {
             field_names: BTreeSet::new(),
             source,
             report_skipped_line,
+            reject_row: None,
         }
     }
 
@@ -213,10 +216,7 @@ impl<'a> RowCollector<'a> {
                 }
             }
             batch.reject_invalid_values(&self.current_schema);
-            let invalid_row = (batch.notes.invalid_rows.iter())
-                .find(|(row, _)| !is_skipped_row(first_row + *row as u64, &self.skipped_rows))
-                .cloned()
-                .map(|(row, error)| (row, advise_skipping(error, first_row + row as u64)));
+            let invalid_row = self.reject_invalid_rows(&batch.notes, first_row);
             let name_conflict = self.names.record_batch(&batch.notes, self.schema).err();
             let invalid_row = invalid_row
                 .into_iter()
@@ -241,6 +241,32 @@ impl<'a> RowCollector<'a> {
                 .get_or_insert_with(|| Instant::now() + FLUSH_INTERVAL);
             if let Some((_, error)) = invalid_row {
                 return Some(Err(ClientError::invalid(self.explain_renumbering(error))));
+            }
+        }
+        None
+    }
+
+    /// Skips the invalid rows that `reject_row` takes, and returns the first other one. `notes` belong to the rows
+    /// from `first_row` on.
+    fn reject_invalid_rows(
+        &mut self,
+        notes: &RowNotes,
+        first_row: u64,
+    ) -> Option<(usize, InputError)> {
+        for (index, error) in &notes.invalid_rows {
+            let row = first_row + *index as u64;
+            if is_skipped_row(row, &self.skipped_rows) {
+                continue;
+            }
+            let Some(reject_row) = &self.reject_row else {
+                return Some((*index, advise_skipping(error.clone(), row)));
+            };
+            match reject_row(
+                self.source,
+                &notes.describe_invalid_row(*index, error.clone()),
+            ) {
+                Ok(()) => insert_range(&mut self.skipped_rows, row..row + 1),
+                Err(error) => return Some((*index, InputError::new(error))),
             }
         }
         None
@@ -374,13 +400,14 @@ impl Loader {
                 .apply_renames(definition)
                 .map_err(ClientError::invalid)?,
         );
-        let collector = RowCollector::new(
+        let mut collector = RowCollector::new(
             source,
             schema,
             &options,
             skipped_rows.clone(),
             &report_skipped_line,
         );
+        collector.reject_row.clone_from(&self.reject_row);
         let mut flushes = pin!(collector.read_flushes(|| writer.read_current_definition()));
         let (mut writes, mut end, mut report) =
             (FuturesOrdered::new(), None, LoadReport::default());

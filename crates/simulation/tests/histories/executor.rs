@@ -81,6 +81,7 @@ async fn load_text(
     };
     let loader = Loader {
         flags: Default::default(),
+        reject_row: None,
         connection: client.connection().clone(),
         table: resolve_name(&name, client.namespace()),
         timeout,

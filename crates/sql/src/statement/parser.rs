@@ -320,6 +320,10 @@ fn parse_any_statement(parser: &mut Parser, sql: &str) -> Result<Statement> {
         Statement::ShowRetention(parse_name(parser)?)
     } else if parse_words(parser, &["show", "quotas", "on"]) {
         Statement::ShowQuotas(parse_name(parser)?)
+    } else if parse_words(parser, &["show", "loads", "on"]) {
+        Statement::ShowLoads(parse_name(parser)?)
+    } else if parse_words(parser, &["show", "feeds", "on"]) {
+        Statement::ShowFeeds(parse_name(parser)?)
     } else if parse_words(parser, &["audit", "noise", "on"]) {
         Statement::AuditNoise(parse_name(parser)?)
     } else if parse_words(parser, &["audit"]) {
