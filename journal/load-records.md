@@ -10,15 +10,14 @@ A finished record never writes again. A started one writes only the rows, in the
 
 ## Design
 
-`RecordLoad` inserts a record if it is absent, and can mark it finished. Its tag and its details are keyed and encrypted by the writer, so the public state shows only that a key began and finished something. A record also has further tags. A **claim** can belong to one record only, and is the compare-and-swap between machines. A **link** finds the latest.
+`RecordLoad` inserts a record if it is absent, and can mark it finished. Its tag and its details are keyed and encrypted by the writer, so the public state shows only that a key began and finished something. A record also has further tags. A **claim** names the record that it replaces, and is the compare-and-swap between machines. A **link** finds the latest.
 
 | Tag | Hash of | Kind | Answers |
 |---|---|---|---|
 | The record's | The bytes, every `key=value` directory, a copy index | | Is this file loaded? It needs no schema, flag or parsing |
 | Rows | The values without trailing added columns of NULLs, the read keys, a copy index | Claim | Was it loaded in another format, or under a column's other name? |
-| Path, name | The canonical path or the file's name, and the keys | Links | Which load may it have grown from? |
+| Path, name | The canonical path or the file's name, and the keys | Claim, link | Which load may it have grown from? |
 | Successor | A record | Claim | Only one load saves the rows after it |
-| Next of path | The path and its last record | Claim | Two runs that read a new, growing file at different times |
 
 The sessions, reservations and perturbed values still derive from the load's id, which the record stores. For a table that was never altered it is the id of format 5. A keyed load resumes at the row count that its batches store, and no longer inspects retractions.
 
@@ -31,7 +30,7 @@ The sessions, reservations and perturbed values still derive from the load's id,
 | A row that was loaded while incomplete | Omitted if the load has not reserved it, and otherwise an error | Saving both forms silently |
 | Rows that expired before a longer retention | Reported | Restoring them took 369 lines, and could restore deleted rows |
 | When to begin | After the dictionary and key checks | At the start. A refused load would then pin the schema that its user is about to correct |
-| Storage | 1,024 pages for each writer, about 600 bytes a load | An entry for each tag: five times 768 bytes |
+| Storage | 1,024 pages for each writer, about 600 bytes a load | An entry for each tag: four or five times 768 bytes |
 
 Records last as long as their table. They count toward the tables' memory limit, and may use 1 KiB for each saved row.
 
@@ -40,6 +39,10 @@ Records last as long as their table. They count toward the tables' memory limit,
 Their fingerprints cannot be converted. At the upgrade, the ledger notes for each writer the row counts of its loads' segments. A file without a record is looked up under the ids that need no second reading, and a hit gets a record. A miss is refused only if another reading is possible (an altered table, a `key=value` directory, a network from before format 4) **and** an earlier load ends in a segment of the same row count. The first plan refused every miss until one command had marked all old files. That stops each scheduled load at the upgrade, and repeats the files that the command forgot.
 
 A load of several segments that was interrupted before the upgrade, and is then read differently, escapes this check. So does a file that grew since, unless the `state_dir` still has its length.
+
+## What went wrong
+
+The path's compare-and-swap was first a tag of the path and its last record that only one load could claim. A path that returned to an earlier content then found that tag taken, and could never be loaded again.
 
 ## Cost
 

@@ -114,6 +114,8 @@ def test_directory_without_a_sign_of_a_dataset_is_no_partition(owner: User, tmp_
     owner.run_command("load", "keyed", path)
     assert owner.query_rows("SELECT * FROM keyed") == [[5, "ann"]]
     (tmp_path / "user=bob").mkdir()
+    owner.run_command("load", "plain", path)
+    path.write_text("teu\n6\n")
     assert "--no-partitions" in owner.run_command("load", "plain", path, expected_code=2).stderr
 
 

@@ -83,7 +83,7 @@ pub struct RecordChange {
     pub tag: LoadTag,
     pub details: LoadDetails,
     pub is_finished: bool,
-    pub claims: Vec<LoadTag>,
+    pub claims: Vec<(LoadTag, Option<LoadTag>)>,
     pub links: Vec<LoadTag>,
     /// The version that the table's schema must still have.
     pub schema_version: Option<u16>,

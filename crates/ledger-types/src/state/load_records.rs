@@ -39,9 +39,9 @@ pub struct LoadUpdate {
     pub tag: LoadTag,
     pub details: Vec<u8>,
     pub is_finished: bool,
-    /// Links to the record that no other record may have.
-    pub claims: Vec<LoadTag>,
-    /// Links to the record that replace those of other records.
+    /// Links to the record, each with the only other record that it may find so far.
+    pub claims: Vec<(LoadTag, Option<LoadTag>)>,
+    /// Links to the record that replace those of any other.
     pub links: Vec<LoadTag>,
 }
 

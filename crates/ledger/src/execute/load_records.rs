@@ -46,11 +46,12 @@ impl Executor {
             }
             record.details == update.details
         })?;
-        for link in update.claims.iter().chain(&update.links) {
-            self.edit_load_page(table, writer, *link, |page| {
-                let previous = page.links.insert(*link, tag);
+        let claims = update.claims.iter().map(|(link, x)| (*link, Some(*x)));
+        for (link, expected) in claims.chain(update.links.iter().map(|link| (*link, None))) {
+            self.edit_load_page(table, writer, link, |page| {
+                let previous = page.links.insert(link, tag);
                 added_bytes += LINK_BYTES * u64::from(previous.is_none());
-                previous.is_none_or(|x| x == tag || !update.claims.contains(link))
+                previous == Some(tag) || expected.is_none_or(|x| x == previous)
             })?;
         }
         if added_bytes == 0 {

@@ -43,7 +43,7 @@ fn a_record_finishes_once_and_keeps_its_details_and_claims() {
     let mut fixture = Fixture::new();
     let table = fixture.table;
     let with_links = |number| LoadUpdate {
-        claims: vec![build_tag(10)],
+        claims: vec![(build_tag(10), None)],
         links: vec![build_tag(11)],
         ..build_update(table, number)
     };
@@ -74,6 +74,12 @@ fn a_record_finishes_once_and_keeps_its_details_and_claims() {
     fixture.record_load(without_claim).unwrap();
     let targets = [10, 11].map(|x| fixture.read_load_page(x).links[&build_tag(x)]);
     assert_eq!(targets, [1, 2].map(build_tag));
+
+    let successor = LoadUpdate {
+        claims: vec![(build_tag(10), Some(build_tag(1)))],
+        ..build_update(table, 3)
+    };
+    fixture.record_load(successor).unwrap();
 
     (fixture.execute_as_owner(Operation::DropTable { table })).unwrap();
     assert_eq!(fixture.read_load_page(1), LoadPage::default());

@@ -148,11 +148,14 @@ impl Planner<'_> {
         let input = (details.id, details.first_row);
         details.id = Digest::hash_value("tallyhouse/loaded-suffix/v6", &input);
         let claims = &mut plan.new_links.get_or_insert_default().claims;
-        claims.push(self.derive_successor_tag(earlier));
-        // An unrecorded prefix gets the claim of the path, and this load then follows it.
-        if let Some(links) = &prefix.plan.new_links {
-            claims.retain(|claim| !links.claims.contains(claim));
+        // A prefix without a record takes the path's link first.
+        for (link, previous) in &mut *claims {
+            let earlier_claims = prefix.plan.new_links.iter().flat_map(|x| &x.claims);
+            if earlier_claims.map(|x| x.0).any(|tag| tag == *link) {
+                *previous = Some(earlier.tag);
+            }
         }
+        claims.push((self.derive_successor_tag(earlier), None));
         plan.earlier = Some(prefix.plan.into());
     }
 

@@ -55,7 +55,7 @@ pub(crate) struct Plan {
 
 #[derive(Default)]
 pub(crate) struct NewLinks {
-    pub claims: Vec<LoadTag>,
+    pub claims: Vec<(LoadTag, Option<LoadTag>)>,
     pub links: Vec<LoadTag>,
 }
 
@@ -353,7 +353,7 @@ impl<'a> Planner<'a> {
             row_count: rows.row_count,
             stream_row_count: rows.row_count + rows.count_skipped_records(u64::MAX) as u64,
         };
-        let (mut claims, mut is_finished) = (vec![rows_tag], false);
+        let (mut claims, mut is_finished) = (vec![(rows_tag, None)], false);
         match load {
             RowsLoad::Recorded(record) => {
                 let other = record.details;
@@ -373,10 +373,7 @@ impl<'a> Planner<'a> {
         let tags = file.location.derive_file_tags(&self.records);
         if let Some(tags) = tags {
             let previous = self.find_path_record(file).await?.map(|record| record.tag);
-            claims.push(
-                self.records
-                    .derive_tag(&("next of path", tags.path, previous)),
-            );
+            claims.push((tags.path, previous));
         }
         let saves_rows = self.loader.is_upsert || !(is_finished || self.loader.flags.marks_loaded);
         Ok(Plan {
@@ -387,7 +384,7 @@ impl<'a> Planner<'a> {
             },
             new_links: Some(NewLinks {
                 claims,
-                links: list_tags(tags),
+                links: Vec::from_iter(tags.map(|tags| tags.name)),
             }),
             end_row: rows.row_count,
             rows: saves_rows.then_some(rows),
