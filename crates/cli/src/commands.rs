@@ -1,5 +1,6 @@
 //! One module per command.
 
+mod backup;
 mod bench;
 mod ceremony;
 mod client_arguments;
@@ -66,6 +67,9 @@ pub enum Command {
     Network(network::Arguments),
     /// Run a node
     Node(node::Arguments),
+    /// Back up a node, and restore a network from its operators' backups
+    #[command(subcommand)]
+    Backup(backup::Arguments),
     /// Create the key of a user or a node
     Keygen(keygen::Arguments),
     /// Create a reference string whose secrets no operator knows
@@ -109,6 +113,7 @@ impl Command {
             Self::Cluster(arguments) => block_on(arguments.run()),
             Self::Network(arguments) => block_on(arguments.run()),
             Self::Node(arguments) => arguments.run(),
+            Self::Backup(arguments) => block_on(arguments.run()),
             Self::Keygen(arguments) => arguments.run(),
             Self::Ceremony(arguments) => arguments.run(),
             Self::Genesis(arguments) => arguments.run(),

@@ -45,7 +45,7 @@ use crate::{
     follower::Fetcher, participation::Participation, replica::Replica, store::Store,
     submitter::Submitter,
 };
-pub use store::{check_stored_network, read_stored_state};
+pub use store::{check_stored_network, read_stored_state, write_restored_chain};
 pub use validator::{EpochFile, Equivocation, elect_leader, verify_equivocation};
 
 /// A voting validator reports that the chain has stopped when its tip is older than this.

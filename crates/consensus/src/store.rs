@@ -15,6 +15,7 @@ use std::{
     time::Duration,
 };
 
+use anyhow::Context;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustix::io::Errno;
@@ -322,18 +323,40 @@ pub fn check_stored_network(
     Ok(Ok(()))
 }
 
-/// Returns the latest intact state in the existing `directory`, without writing.
-pub fn read_stored_state(directory: &Path, genesis: Arc<Genesis>) -> io::Result<Arc<State>> {
+/// Loads the chain in `directory` for a tool that runs no node.
+fn open_offline(directory: &Path, tracker: MembershipTracker) -> io::Result<(Store, Replica)> {
     struct NullSink;
     impl RecordSink for NullSink {
         fn submit_record(&self, _: Record) -> BoxFuture<'_, Result<(), RpcError>> {
             Box::pin(async { Ok(()) })
         }
     }
-    let tracker = MembershipTracker::open(genesis, directory).into_read_only();
     let replica = Replica::new(Arc::new(tracker), Clock::default(), Arc::new(NullSink));
-    Store::open(directory, &replica)?;
-    Ok(replica.get_tip())
+    Ok((Store::open(directory, &replica)?.0, replica))
+}
+
+/// Returns the latest intact state in the existing `directory`, without writing.
+pub fn read_stored_state(directory: &Path, genesis: Arc<Genesis>) -> io::Result<Arc<State>> {
+    let tracker = MembershipTracker::open(genesis, directory).into_read_only();
+    Ok(open_offline(directory, tracker)?.1.get_tip())
+}
+
+/// Stores `state`, the first of a restored network, in a `directory` without blocks.
+pub fn write_restored_chain(directory: &Path, state: State) -> anyhow::Result<()> {
+    let genesis = state.genesis().clone();
+    let start = (genesis.restored_start()).context("the genesis file restores no checkpoint")?;
+    let block = Finalized {
+        certified: start.change.boundary.clone(),
+        records: Vec::new(),
+        state: state.into(),
+    };
+    let (store, replica) = open_offline(
+        directory,
+        MembershipTracker::open(genesis.clone(), directory),
+    )?;
+    (replica.tracker.record_block(&block))
+        .context("the genesis file does not have the validators of its checkpoint")?;
+    Ok(store.write_snapshot(&block)?)
 }
 
 /// Writes each block above `stored_height` as it is finalized. No fsync is needed: a quorum has

@@ -312,7 +312,10 @@ impl Validator {
     /// Follows the epochs until one includes this validator, and it is safe to vote in that one.
     async fn wait_for_own_epoch(&self, start_time: Instant) -> anyhow::Result<Recovery> {
         let epoch_file = &self.config().epoch_file;
-        let (mut found_epoch, mut is_reported) = (None, false);
+        // A restored network has no other block in epoch 0 than that of its genesis file.
+        let restored_start = self.node.config.genesis.restored_start();
+        let mut found_epoch = restored_start.map(|start| start.validators.epoch());
+        let mut is_reported = false;
         loop {
             let validators = self.node.replica.get_validators();
             let next_epoch =

@@ -31,12 +31,15 @@ pub type SecretCounter = Box<dyn Fn() -> u64 + Send + Sync>;
 /// Derives the views of a rewrite's stored outputs. The node signs the rewrite afterwards.
 pub type ViewDeriver = Arc<dyn Fn(Rewrite) -> BoxFuture<'static, ()> + Send + Sync>;
 
+/// The name of the store in a node's data directory.
+pub const UNIT_DIRECTORY: &str = "units";
+
 /// A node's store while it only answers other nodes' reads and audits, and sends heartbeats.
 pub struct Standby(Arc<Node>);
 
 impl Standby {
     pub async fn start(context: ServiceContext) -> anyhow::Result<Self> {
-        let directory = context.data_dir.join("units");
+        let directory = context.data_dir.join(UNIT_DIRECTORY);
         let message = format!("cannot open the store in {}", directory.display());
         let memory = context.memory.clone();
         let open_store =

@@ -9,7 +9,10 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{ClusterId, Digest, Geometry, Identity, LedgerRules};
 
-use crate::{FORMAT_VERSION, Membership, Placement, ValidatorPublicKey, ValidatorSet};
+use crate::{
+    EpochChange, FORMAT_VERSION, Membership, Placement, Restoration, ValidatorPublicKey,
+    ValidatorSet,
+};
 
 /// The time in which a header becomes final, and an answer at it is proved, fetched and verified.
 const MIN_ANSWER_TIME_MS: u64 = 2_000;
@@ -214,6 +217,8 @@ pub enum GenesisError {
     },
     #[error("the sum of the genesis initial_balances exceeds {}", u64::MAX)]
     SupplyOverflow,
+    #[error("a validator key of the genesis file's restoration is not a point of G2")]
+    InvalidRestoration,
 }
 
 /// The fields of a [`GenesisConfig`] other than its operator set. They never change.
@@ -233,6 +238,8 @@ pub struct FixedConfig {
 pub struct Genesis {
     config: FixedConfig,
     network_id: Digest,
+    original_network_id: Digest,
+    restored_start: Option<RestoredStart>,
     supported_version: u16,
     /// As the file lists them.
     clusters: Vec<ClusterConfig>,
@@ -241,6 +248,15 @@ pub struct Genesis {
     validators: Arc<ValidatorSet>,
     seeds: Vec<String>,
     seeds_path: Option<PathBuf>,
+}
+
+/// The end of epoch 0 of a restored network.
+#[derive(Debug)]
+pub struct RestoredStart {
+    pub restoration: Restoration,
+    pub change: Arc<EpochChange>,
+    /// Those of epoch 1.
+    pub validators: Arc<ValidatorSet>,
 }
 
 impl GenesisConfig {
@@ -350,6 +366,8 @@ impl Genesis {
         let network_id = Digest::hash_value("tallyhouse/genesis/v1", &config);
         Ok(Self {
             network_id,
+            original_network_id: network_id,
+            restored_start: None,
             seeds: Vec::new(),
             seeds_path: None,
             supported_version: FORMAT_VERSION,
@@ -369,7 +387,40 @@ impl Genesis {
         })
     }
 
-    /// Returns the content of the genesis file.
+    /// Returns the genesis of the network that continues from `restoration`, in place of any earlier one.
+    pub fn with_restoration(self, restoration: Restoration) -> Result<Self, GenesisError> {
+        let content = (self.original_network_id, &restoration);
+        let network_id = Digest::hash_value("tallyhouse/restored-genesis/v1", &content);
+        let initial = ValidatorSet::new(network_id, &self.membership)?;
+        let change = restoration.build_epoch_change(&initial);
+        let validators = (initial.apply_update(change.boundary.header, &change.update))
+            .ok_or(GenesisError::InvalidRestoration)?;
+        Ok(Self {
+            network_id,
+            validators: initial.into(),
+            restored_start: Some(RestoredStart {
+                restoration,
+                change: change.into(),
+                validators: validators.into(),
+            }),
+            ..self
+        })
+    }
+
+    pub fn restored_start(&self) -> Option<&RestoredStart> {
+        self.restored_start.as_ref()
+    }
+
+    pub fn restoration(&self) -> Option<&Restoration> {
+        Some(&self.restored_start()?.restoration)
+    }
+
+    /// The id of the network before its first restoration.
+    pub fn original_network_id(&self) -> &Digest {
+        &self.original_network_id
+    }
+
+    /// Returns the content of the genesis file, without its restoration.
     pub fn to_file_config(&self) -> GenesisConfig {
         let config = self.config.clone();
         GenesisConfig {

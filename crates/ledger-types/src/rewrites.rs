@@ -12,8 +12,9 @@ use tallyhouse_schema::CohortId;
 
 use crate::{LaneId, ROW_INDEX_BITS, RowId, SegmentId, TableId, Unit};
 
-/// The time from a deletion or a `DROP COLUMN` to the start of the pass that erases its values.
-pub const ERASURE_DELAY_MS: u64 = 7 * crate::MILLISECONDS_PER_DAY;
+/// The time from a deletion or a `DROP COLUMN` to the start of the pass that erases its values. The last
+/// checkpoint that has them then expires within 7 days of the deletion.
+pub const ERASURE_DELAY_MS: u64 = 7 * crate::MILLISECONDS_PER_DAY - crate::CHECKPOINT_LIFETIME_MS;
 /// The time from when a table's retractions reach a quarter of its live rows to the start of a pass.
 pub const COMPACTION_DELAY_MS: u64 = 60_000;
 /// The limit on the retraction segments of one job.

@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod accounts;
+pub mod checkpoints;
 pub mod dictionary_quota;
 pub mod entry;
 pub mod feeds;

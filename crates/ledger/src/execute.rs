@@ -3,6 +3,7 @@
 mod append;
 mod automatic_views;
 mod catalog;
+mod checkpoints;
 mod closing;
 mod columns;
 mod expiry;

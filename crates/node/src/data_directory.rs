@@ -14,14 +14,17 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tallyhouse_consensus::{check_stored_network, read_stored_state};
+pub(crate) use tallyhouse_ingest::UNIT_DIRECTORY;
 use tallyhouse_ledger::State;
 use tallyhouse_ledger_types::{CertificateError, Genesis, SegmentId};
 use tallyhouse_primitives::{Digest, NodeId};
+pub(crate) use tallyhouse_query_service::NOISE_DIRECTORY;
 use tallyhouse_rpc::sync_parent_directory;
 
 use crate::NodeConfig;
 
 pub(crate) const CHAIN_DIRECTORY: &str = "chain";
+pub(crate) const CHECKPOINT_DIRECTORY: &str = "checkpoints";
 const OWNER_FILE: &str = "owner.v1";
 const REMEDY: &str =
     "Nothing was changed. Restore the original genesis and key, or set data_dir to a new directory";
@@ -161,7 +164,7 @@ fn infer_owner(data_dir: &Path, genesis: &Arc<Genesis>, node: NodeId) -> anyhow:
     }
     let state =
         read_stored_state(&chain_directory, genesis.clone()).with_context(describe_failure)?;
-    let is_stored = |digest: Digest| data_dir.join(format!("units/{digest}")).exists();
+    let is_stored = |digest: Digest| data_dir.join(format!("{UNIT_DIRECTORY}/{digest}")).exists();
     Ok(find_other_holder(&state, node, is_stored).unwrap_or(node))
 }
 

@@ -1,5 +1,6 @@
 //! The node process: configuration and service start-up.
 
+mod backup;
 mod config;
 mod data_directory;
 #[cfg(feature = "byzantine")]
@@ -13,6 +14,7 @@ mod startup;
 use tallyhouse_ledger_types::ValidatorKey;
 use tallyhouse_primitives::{Digest, SigningKey};
 
+pub use backup::{Backup, CopySummary, Manifest};
 pub use config::NodeConfig;
 #[cfg(feature = "byzantine")]
 pub use faults::Faults;

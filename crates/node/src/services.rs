@@ -9,6 +9,8 @@ use tallyhouse_rpc::{
     messages::{chain::register_chain_handlers, state::register_state_handlers},
 };
 
+use crate::backup::staging::Stager;
+
 /// Refuses users until the chain has a format that this release serves. The first block of a format
 /// is a release point, so no later request needs an earlier block.
 async fn wait_for_served_format(context: &ServiceContext) -> anyhow::Result<()> {
@@ -43,6 +45,12 @@ pub(crate) async fn start_services(
         Box::new(move || counted_secrets.count_incomplete_secrets()),
         Arc::new(move |rewrite| Box::pin(views.clone().derive_replacement_views(rewrite))),
     );
+    let stager = Stager {
+        context: context.clone(),
+        store: store.clone(),
+        secrets: secrets.clone(),
+    };
+    tokio::spawn(stager.stage_checkpoints());
     tallyhouse_query_service::start_service(context, store, materializer, secrets, joint_proving)?;
     Ok(())
 }

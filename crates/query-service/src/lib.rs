@@ -30,3 +30,6 @@ mod worker;
 pub use noise::NoiseSecrets;
 pub use scheduler::JointProving;
 pub use service::start_service;
+
+/// The name of the noise secrets in a node's data directory.
+pub const NOISE_DIRECTORY: &str = "noise";

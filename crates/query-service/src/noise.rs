@@ -67,7 +67,10 @@ impl NoiseSecrets {
     pub fn start(context: &ServiceContext) -> Arc<Self> {
         let state = context.chain.get_latest().state.clone();
         let secrets = Arc::new(Self {
-            store: SecretStore::open(context.data_dir.join("noise"), context.prover_key.clone()),
+            store: SecretStore::open(
+                context.data_dir.join(crate::NOISE_DIRECTORY),
+                context.prover_key.clone(),
+            ),
             assigned_keys: Mutex::new(list_assigned_keys(&state, context.node)),
             context: context.clone(),
         });

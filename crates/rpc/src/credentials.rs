@@ -14,6 +14,15 @@ use tallyhouse_primitives::{SigningKey, codec};
 
 const KEY_PREFIX: &str = "tallyhouse-secret-key-v1:";
 
+#[derive(serde::Serialize, serde::Deserialize)]
+struct GenesisFile {
+    #[serde(flatten)]
+    config: GenesisConfig,
+    /// An encoded [`Restoration`](tallyhouse_ledger_types::Restoration), in hexadecimal digits.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    restoration: Option<String>,
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("{}: {reason}", path.display())]
 pub struct FileError {
@@ -58,8 +67,11 @@ pub fn read_key_file(path: &Path) -> Result<SigningKey, FileError> {
 }
 
 pub fn write_genesis_file(path: &Path, genesis: &Genesis) -> Result<(), FileError> {
-    let text =
-        serde_json::to_string(&genesis.to_file_config()).map_err(FileError::attribute_to(path))?;
+    let file = GenesisFile {
+        config: genesis.to_file_config(),
+        restoration: (genesis.restoration()).map(|x| hex::encode(codec::encode(x))),
+    };
+    let text = serde_json::to_string(&file).map_err(FileError::attribute_to(path))?;
     fs::write(path, text + "\n").map_err(FileError::attribute_to(path))
 }
 
@@ -95,9 +107,14 @@ pub(crate) fn read_current_seeds(genesis: &Genesis) -> Vec<String> {
 /// it and by every validator, and are skipped here because they take 2 ms per cluster.
 pub fn read_genesis_file(path: &Path) -> Result<Genesis, FileError> {
     let bytes = fs::read(path).map_err(FileError::attribute_to(path))?;
-    let config: GenesisConfig =
+    let file: GenesisFile =
         serde_json::from_slice(&bytes).map_err(FileError::attribute_to(path))?;
-    let genesis = Genesis::from_trusted(config).map_err(FileError::attribute_to(path))?;
+    let mut genesis = Genesis::from_trusted(file.config).map_err(FileError::attribute_to(path))?;
+    if let Some(digits) = file.restoration {
+        let encoded = hex::decode(digits).map_err(FileError::attribute_to(path))?;
+        let restoration = codec::decode(&encoded).map_err(FileError::attribute_to(path))?;
+        genesis = (genesis.with_restoration(restoration)).map_err(FileError::attribute_to(path))?;
+    }
     // The process may change its working directory.
     let seeds_path =
         std::path::absolute(get_seeds_path(path)).map_err(FileError::attribute_to(path))?;

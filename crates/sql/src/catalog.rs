@@ -155,6 +155,7 @@ impl Eq for UnreadDictionary {}
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct TableInfo {
     pub schema: TableSchema,
+    /// The planner reads it only through [`Self::read_dictionary`].
     pub dictionaries: Dictionaries,
     /// The dictionaries of texts that `dictionaries` lacks, although they have entries.
     pub unread_dictionaries: BTreeMap<ColumnIndex, UnreadDictionary>,

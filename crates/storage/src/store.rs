@@ -388,6 +388,22 @@ impl Store {
         self.record_corruption(self.reopen_object(digest)?.read_range(offset, length))
     }
 
+    /// Checks the objects with these `digests`, and stores them in `target`.
+    pub fn copy_objects(&self, digests: &[Digest], target: &Self) -> Result<(), StorageError> {
+        let read_object = |digest: &Digest| {
+            let object = self.reopen_object(*digest)?;
+            object.read_range(0, usize::MAX).map(|_| object)
+        };
+        let objects: Result<Vec<_>, _> = digests.par_iter().map(read_object).collect();
+        target.insert_objects(&objects?)
+    }
+
+    /// Gives the store in `directory` a synced object of the store in `source`, without a copy of its bytes.
+    pub fn link_object(digest: Digest, source: &Path, directory: &Path) -> io::Result<()> {
+        let name = build_file_name(digest, Durability::Synced);
+        std::fs::hard_link(source.join(&name), directory.join(name))
+    }
+
     /// Succeeds if `root` and its descendants are synced and intact. Each is hashed once per process.
     pub fn verify_unit(&self, root: Digest) -> Result<(), StorageError> {
         for (digest, durability) in self.list_descendants(root) {

@@ -4,6 +4,7 @@
 #![recursion_limit = "256"]
 
 mod automatic_views;
+mod backups;
 #[cfg(feature = "byzantine")]
 mod bad_pieces;
 mod bench;

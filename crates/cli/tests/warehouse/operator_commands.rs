@@ -16,19 +16,21 @@ use tempfile::TempDir;
 const EXECUTABLE: &str = env!("CARGO_BIN_EXE_tallyhouse");
 
 /// Runs commands in a temporary directory, and stops the local network `net` in it when dropped.
-struct Shell(TempDir);
+pub struct Shell(pub TempDir);
 
 impl Shell {
-    fn run_command(&self, arguments: &str) -> Output {
+    /// The text after ` -- ` is one argument.
+    pub fn run_command(&self, arguments: &str) -> Output {
+        let mut parts = arguments.splitn(2, " -- ");
         let mut command = Command::new(EXECUTABLE);
         command
-            .args(arguments.split(' '))
+            .args(parts.next().unwrap().split(' ').chain(parts))
             .current_dir(&self.0)
             .output()
             .unwrap()
     }
 
-    fn expect_success(&self, arguments: &str) -> String {
+    pub fn expect_success(&self, arguments: &str) -> String {
         let output = self.run_command(arguments);
         assert!(output.status.success(), "{arguments}: {output:?}");
         String::from_utf8(output.stdout)
@@ -37,7 +39,7 @@ impl Shell {
             .to_owned()
     }
 
-    fn expect_failure(&self, arguments: &str, code: i32, message: &str) {
+    pub fn expect_failure(&self, arguments: &str, code: i32, message: &str) {
         let output = self.run_command(arguments);
         assert_eq!(output.status.code(), Some(code), "{arguments}: {output:?}");
         assert!(
@@ -46,7 +48,7 @@ impl Shell {
         );
     }
 
-    fn read_processes(&self) -> Vec<NodeProcess> {
+    pub fn read_processes(&self) -> Vec<NodeProcess> {
         serde_json::from_slice(&fs::read(self.0.path().join("net/nodes.json")).unwrap()).unwrap()
     }
 }

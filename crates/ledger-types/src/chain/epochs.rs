@@ -23,14 +23,31 @@ pub struct EpochHistory {
     /// Indexed by epoch.
     ended_epochs: Vec<(Arc<ValidatorSet>, Arc<EpochChange>)>,
     latest: Arc<ValidatorSet>,
+    /// Whether the genesis file has the only header of epoch 0.
+    is_restored: bool,
 }
 
 impl EpochHistory {
     pub fn new(genesis: &Genesis) -> Self {
+        let (initial, start) = (genesis.validators(), genesis.restored_start());
         Self {
             supported_version: genesis.supported_version(),
-            ended_epochs: Vec::new(),
-            latest: genesis.validators().clone(),
+            ended_epochs: Vec::from_iter(start.map(|x| (initial.clone(), x.change.clone()))),
+            latest: start.map_or(initial, |x| &x.validators).clone(),
+            is_restored: start.is_some(),
+        }
+    }
+
+    fn verify_certificate(&self, certified: &CertifiedHeader) -> Result<(), CertificateError> {
+        let epoch = certified.header.epoch;
+        match self.get_ended_epoch(epoch) {
+            Some((_, change)) if self.is_restored && epoch == 0 => {
+                let last_height = change.boundary.header.height;
+                (*certified == change.boundary)
+                    .then_some(())
+                    .ok_or(CertificateError::EndedEpoch { epoch, last_height })
+            }
+            _ => certified.verify_signature(self.get_validators(epoch)?),
         }
     }
 
@@ -80,8 +97,7 @@ impl EpochHistory {
         {
             return Ok(());
         }
-        let validators = self.get_validators(epoch)?;
-        change.boundary.verify_signature(validators)?;
+        self.verify_certificate(&change.boundary)?;
         self.add_trusted_change(change)
     }
 
@@ -134,7 +150,7 @@ impl EpochHistory {
         certified: &'a CertifiedHeader,
     ) -> Result<&'a Header, CertificateError> {
         let header = &certified.header;
-        certified.verify_signature(self.get_validators(header.epoch)?)?;
+        self.verify_certificate(certified)?;
         self.check_epoch_end(header)?;
         if header.version > self.supported_version {
             return Err(CertificateError::UnsupportedVersion(header.version));

@@ -99,6 +99,8 @@ pub enum StateQuery {
         writer: Identity,
         index: u16,
     },
+    /// `list_checkpoints`. From format 6 on.
+    Checkpoints,
 }
 
 impl StateQuery {
@@ -194,6 +196,7 @@ impl StateQuery {
             Self::PendingMembershipChanges => {
                 _ = (state.list_proposals(0), state.get_rebalancing())
             }
+            Self::Checkpoints => _ = state.list_checkpoints(),
             Self::Membership => _ = state.find_membership(),
             Self::TablePlacement(table) => _ = state.get::<TablePlacements>(&(), &table),
             Self::Escrow(id) => _ = state.get_escrow(id),

@@ -288,6 +288,13 @@ pub enum Operation {
     RecordLoad(
         #[serde(serialize_with = "Extension::<6>::serialize_variant")] Box<crate::LoadUpdate>,
     ),
+    /// Makes the state after this block a [`Checkpoint`](crate::Checkpoint). Signed by a node's key.
+    StartCheckpoint(#[serde(serialize_with = "Extension::<6>::serialize_variant")] ()),
+    /// Records that the backup of the signing node has the checkpoint at `height`.
+    AttestCheckpoint {
+        #[serde(serialize_with = "Extension::<6>::serialize_variant")]
+        height: u64,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

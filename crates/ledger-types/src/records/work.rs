@@ -50,6 +50,8 @@ impl Operation {
             Self::Membership(_) => ALTERATION_WORK,
             Self::ConsentToRetention { .. } => TABLE_WORK,
             Self::SetAutomaticViews { .. } => MAX_AUTOMATIC_VIEWS * OPERATION_WORK,
+            // They search the membership, and copy every checkpoint.
+            Self::StartCheckpoint(()) | Self::AttestCheckpoint { .. } => TABLE_WORK,
             Self::FundEscrows { clusters, .. } => clusters.len() * ESCROW_WORK,
             Self::CloseEscrows { .. } | Self::WithdrawEscrows { .. } => {
                 membership.cluster_count() * ESCROW_WORK

@@ -181,6 +181,8 @@ define_collections! {
     /// Keyed by writer and page index. From format 6 on, as is the next.
     LoadPages: TableId, (Identity, u16) => Arc<LoadPage>;
     UnrecordedWriters: TableId, Identity => UnrecordedLoads;
+    /// The latest ones, the oldest first. From format 6 on.
+    Checkpoints: (), () => Vec<crate::Checkpoint>;
 }
 
 /// The latest [`StatementOrder`](crate::StatementOrder) that has executed in a scope.

@@ -82,6 +82,11 @@ pub trait StateReader: EntrySource {
         proposals
     }
 
+    /// Returns the latest checkpoints, the oldest first.
+    fn list_checkpoints(&self) -> &[crate::Checkpoint] {
+        self.get::<Checkpoints>(&(), &()).map_or(&[], Vec::as_slice)
+    }
+
     fn get_rebalancing(&self) -> Option<&Arc<Rebalancing>> {
         self.get::<Rebalancings>(&(), &())
     }

@@ -142,6 +142,7 @@ pub(crate) fn classify_entry(entry: &Entry) -> Option<EntryCategory> {
         | Entry::Revenues(..)
         | Entry::NodeVersions(..)
         | Entry::Upgrades(..)
+        | Entry::Checkpoints(..)
         | Entry::Memberships(..)
         | Entry::Proposals(..)
         | Entry::ReplacedKeys(..)

@@ -243,6 +243,8 @@ impl Executor {
                 nonce,
                 ref link,
             } => self.save_source_mark(signer, table, nonce, link),
+            Operation::StartCheckpoint(()) => self.start_checkpoint(signer),
+            Operation::AttestCheckpoint { height } => self.attest_checkpoint(signer, height),
             Operation::Vacuum { table } => self.vacuum_table(signer, table),
             Operation::RecordLoad(ref update) => self.record_load(signer, update),
             Operation::FenceWrites { table } => self.fence_writes(signer, table),

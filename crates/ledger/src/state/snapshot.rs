@@ -95,6 +95,26 @@ impl State {
         Self::new_empty(genesis, snapshot.header).read_snapshot(&snapshot.header, &mut decoder)
     }
 
+    /// Reads the state of the checkpoint at `header` from a result of [`Self::write_snapshot`]. If `genesis`
+    /// restores that checkpoint, the result has the first header of its network.
+    ///
+    /// # Soundness
+    ///
+    /// The caller knows that `header` is final on a network with the same original genesis file.
+    pub fn read_checkpoint(
+        genesis: Arc<Genesis>,
+        header: &Header,
+        reader: impl Read + Seek,
+    ) -> Result<Self, SnapshotError> {
+        let start = (genesis.restored_start()).filter(|x| x.restoration.header == *header);
+        let first_header = start.map_or(*header, |x| x.change.boundary.header);
+        let empty = Self::new_empty(genesis, *header);
+        Ok(Self {
+            header: first_header,
+            ..empty.read_snapshot(header, &mut StreamDecoder::new(reader))?
+        })
+    }
+
     /// Writes the encoding of [`Self::to_snapshot`], without a copy of the state in memory.
     pub fn write_snapshot(&self, writer: &mut impl Write) -> io::Result<()> {
         write_value(writer, &(self.header, self.entries.list_items(&[]).count()))?;

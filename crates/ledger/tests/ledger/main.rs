@@ -5,6 +5,7 @@
 mod allowances;
 mod automatic_views;
 mod chain;
+mod checkpoints;
 mod column_bounds;
 mod epochs;
 mod finished_loads;
