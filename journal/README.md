@@ -133,4 +133,6 @@ Each file records one decision: the problem, the options with their measurements
 - [Telling a failed sequencer from a busy one](write-recovery.md)
 - [A check of the fixes for wrong values, lost rows and wrong charges](wrong-value-review.md)
 - [Write fences](write-fences.md)
+- [Checkpoints and restoration](checkpoints.md)
+- [The typical published query](typical-query.md)
 - [The main job at setup H, with the default grants](row-noise-baseline.md)

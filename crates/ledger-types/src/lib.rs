@@ -49,7 +49,7 @@ pub use rewrites::*;
 pub use state::{
     access::Access,
     accounts::{Account, Contribution, Escrow, Purchases, Revenue, Totals},
-    checkpoints::{CHECKPOINT_LIFETIME_MS, CHECKPOINT_OPEN_MS, Checkpoint},
+    checkpoints::{CHECKPOINT_INTERVAL_MS, CHECKPOINT_LIFETIME_MS, Checkpoint},
     dictionary_quota::DictionaryQuota,
     feeds::{FeedLink, FeedPosition, PositionTag, SessionTip},
     finished_loads::{CompletionCheck, FinishedLoad, LoadFingerprint, LoadProgress, RowOrigin},

@@ -119,12 +119,13 @@ impl BackupClient {
             .with_context(|| format!("the key {identity} is not that of a node"))
     }
 
-    /// Copies and attests each open checkpoint that this node has staged, and returns their number.
-    async fn save_open_checkpoints(&self) -> anyhow::Result<usize> {
+    /// Copies and attests each open checkpoint that this node has staged. Returns whether one is recent.
+    async fn save_open_checkpoints(&self) -> anyhow::Result<bool> {
         let (header, mut checkpoints) = self.read_checkpoints().await?;
-        let (node, mut saved_count) = (self.find_own_node()?, 0);
+        let (node, genesis) = (self.find_own_node()?, self.connection.genesis());
+        let mut has_recent = false;
         checkpoints.retain(|checkpoint| {
-            checkpoint.is_open(self.connection.genesis(), header.timestamp_ms)
+            checkpoint.is_open(genesis, header.timestamp_ms)
                 && !checkpoint.attesting_nodes.contains(&node)
         });
         for checkpoint in checkpoints {
@@ -138,7 +139,7 @@ impl BackupClient {
                 };
                 match block_in_place(save)? {
                     Some((manifest, summary)) => {
-                        saved_count += 1;
+                        has_recent |= checkpoint.is_recent(genesis, header.timestamp_ms);
                         break self.attest_checkpoint(&manifest, &summary).await?;
                     }
                     None if Instant::now() > deadline => break,
@@ -146,7 +147,7 @@ impl BackupClient {
                 }
             }
         }
-        Ok(saved_count)
+        Ok(has_recent)
     }
 
     async fn attest_checkpoint(
@@ -170,14 +171,14 @@ impl BackupClient {
     }
 
     async fn create_backup(&self) -> anyhow::Result<()> {
-        if self.save_open_checkpoints().await? == 0 {
+        if !self.save_open_checkpoints().await? {
             let operations = vec![Operation::StartCheckpoint(())];
             let deadline = Instant::now() + DEFAULT_TIMEOUT;
             let (_, start) = (self.connection.commit_transaction(operations, deadline)).await?;
             // If the start is rejected, another node may have started one meanwhile.
-            if self.save_open_checkpoints().await? == 0 {
+            if !self.save_open_checkpoints().await? {
                 return Err(ClientError::unavailable(match start {
-                    Err(rejection) => format!("nothing was copied: {rejection}"),
+                    Err(rejection) => format!("no recent checkpoint was copied: {rejection}"),
                     Ok(()) => format!(
                         "no running node has staged the checkpoint in data_dir {}",
                         self.data_dir.display()
@@ -243,8 +244,13 @@ impl Arguments {
                 Ok(())
             }
             Self::Restore(node) => {
-                let summary = Backup::open(&node.directory)?.restore_node(&node.load_config()?)?;
-                println!("restored {}", describe_copy(&summary));
+                let config = node.load_config()?;
+                let summary = Backup::open(&node.directory)?.restore_node(&config)?;
+                let network_id = *read_genesis_file(&config.genesis)?.network_id();
+                println!(
+                    "restored {} for network {network_id}",
+                    describe_copy(&summary)
+                );
                 if summary.damaged_count > 0 {
                     let count = summary.damaged_count;
                     eprintln!(

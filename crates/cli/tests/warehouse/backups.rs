@@ -98,8 +98,6 @@ impl Operators {
         for process in self.0.read_processes() {
             fs::remove_dir_all(process.data_dir).unwrap();
         }
-        let restore = Self::format_command("restore", 0);
-        self.0.expect_failure(&restore, 2, "checkpoint");
         fs::rename(
             self.get_path("net/genesis.json"),
             self.get_path("lost.json"),
@@ -161,6 +159,8 @@ fn a_network_without_disks_continues_from_a_checkpoint_under_a_new_id() {
     );
     assert_eq!(operators.run_sql("buyer", SUM_QUERY), format_sums(2_900));
 
+    let restore = Operators::format_command("restore", 0);
+    shell.expect_failure(&restore, 2, "restores no checkpoint");
     operators.lose_disks(&format!("--height {height} "));
     let verify = "verify --profile net/profiles/buyer.toml answer";
     shell.expect_failure(verify, 5, "the answer is from network");

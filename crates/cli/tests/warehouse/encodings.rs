@@ -52,6 +52,8 @@ fn encodings_match_their_pins() {
         .add_type::<tallyhouse_storage::Mutation>("Mutation")
         .add_type::<ViewData>("ViewData")
         .add_type::<ViewFile>("ViewFile")
+        .add_type::<tallyhouse_ledger_types::Restoration>("Restoration")
+        .add_type::<tallyhouse_node::Manifest>("BackupManifest")
         .check_suite("public");
 }
 

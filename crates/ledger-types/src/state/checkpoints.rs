@@ -8,7 +8,10 @@ use tallyhouse_primitives::NodeId;
 use crate::{Genesis, MILLISECONDS_PER_DAY};
 
 /// For this long, nodes keep a checkpoint's objects for their backups.
-pub const CHECKPOINT_OPEN_MS: u64 = 6 * 3_600_000;
+const CHECKPOINT_OPEN_MS: u64 = 6 * 3_600_000;
+/// A checkpoint of this age no longer keeps another from starting, and no longer suffices for a new backup.
+/// So all backups that start within this time of each other have a checkpoint in common.
+pub const CHECKPOINT_INTERVAL_MS: u64 = CHECKPOINT_OPEN_MS / 2;
 /// After this time, no backup has the checkpoint. It is part of the deadline for erasing deleted rows.
 pub const CHECKPOINT_LIFETIME_MS: u64 = 3 * MILLISECONDS_PER_DAY;
 
@@ -28,6 +31,12 @@ impl Checkpoint {
         let first_height = genesis.restoration().map_or(0, |x| x.header.height);
         self.height > first_height
             && timestamp_ms < self.timestamp_ms.saturating_add(CHECKPOINT_OPEN_MS)
+    }
+
+    /// Returns whether it is open, and younger than [`CHECKPOINT_INTERVAL_MS`].
+    pub fn is_recent(&self, genesis: &Genesis, timestamp_ms: u64) -> bool {
+        self.is_open(genesis, timestamp_ms)
+            && timestamp_ms < self.timestamp_ms.saturating_add(CHECKPOINT_INTERVAL_MS)
     }
 
     /// Returns the number of clusters in which one of `nodes` has attested.

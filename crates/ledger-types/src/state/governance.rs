@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::{ClusterId, Identity, NodeId};
+use tallyhouse_primitives::{ClusterId, Identity, NodeId, codec::Extension};
 
 use crate::{Membership, MembershipChange, SegmentId, compute_quorum};
 
@@ -40,6 +40,9 @@ pub struct Rebalancing {
     pub loads: Option<BTreeMap<NodeId, u64>>,
     /// The moved segments that are still being copied.
     pub copying_segments: Vec<SegmentId>,
+    /// For each node, the number of `copying_segments` that it has yet to attest.
+    #[serde(with = "Extension::<6>")]
+    pub pending_copies: BTreeMap<NodeId, u32>,
     /// The chain time at which a copy last started or ended.
     pub progress_at_ms: u64,
     /// The [`RebalancingPass::pending_count`] of the previous pass, if there was one.

@@ -1,6 +1,6 @@
 //! The start of checkpoints, and the record of who has backed them up.
 
-use tallyhouse_ledger_types::{CHECKPOINT_OPEN_MS, Checkpoint, Rejection, StateReader};
+use tallyhouse_ledger_types::{CHECKPOINT_INTERVAL_MS, Checkpoint, Rejection, StateReader};
 use tallyhouse_primitives::{Identity, NodeId};
 
 use super::Executor;
@@ -16,20 +16,20 @@ impl Executor {
         })
     }
 
-    /// An open checkpoint is replaced only once `n - f` clusters have attested it, so faulty nodes cannot
+    /// A recent checkpoint is replaced only once `n - f` clusters have attested it, so faulty nodes cannot
     /// make the honest ones back up different states.
     pub(super) fn start_checkpoint(&mut self, signer: Identity) -> Result<(), Rejection> {
         self.find_signing_node(signer)?;
         let membership = self.state.membership();
         let mut checkpoints = self.state.list_checkpoints().to_vec();
         if let Some(latest) = checkpoints.last()
-            && latest.is_open(&self.genesis, self.timestamp_ms)
+            && latest.is_recent(&self.genesis, self.timestamp_ms)
         {
             let actual = latest.count_attesting_clusters(membership.list_nodes().map(|x| x.0));
             let expected = (membership.list_voting_clusters().count())
                 .saturating_sub(membership.max_faulty_clusters());
             if actual < expected {
-                let remaining_ms = latest.timestamp_ms + CHECKPOINT_OPEN_MS - self.timestamp_ms;
+                let remaining_ms = latest.timestamp_ms + CHECKPOINT_INTERVAL_MS - self.timestamp_ms;
                 return Err(Rejection::InvalidInput(format!(
                     "{actual} clusters have backed up the checkpoint at height {}; the next can start once \
                      {expected} have, or in {} minutes",

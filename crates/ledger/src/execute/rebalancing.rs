@@ -12,13 +12,20 @@ use std::sync::Arc;
 
 use super::Executor;
 use crate::state::entry::Rebalancings;
-use tallyhouse_ledger_types::{MemberStatus, Membership, Rebalancing, StateReader, TableId};
+use tallyhouse_ledger_types::{
+    MemberStatus, Membership, Rebalancing, SegmentId, StateReader, TableId,
+};
 
 /// A block starts no further step once it has visited this many lanes and segments.
 const VISITS_PER_BLOCK: usize = 512;
-/// No further run moves while this many segments are being copied.
-const MAX_COPYING_SEGMENTS: usize = 16;
-/// Copies stop counting toward that limit if none ends for this long, as when their sources are down.
+/// No further run moves while one node has the segments of this many runs to copy. So each receiver has
+/// its next run before it finishes one, and its own link sets its rate.
+const MAX_PENDING_RUNS: u32 = 2;
+/// The limit on all segments that are being copied, which each block checks.
+const MAX_COPYING_SEGMENTS: usize = 1_024;
+/// That limit before format 6, which had none for each node.
+const MAX_SERIAL_COPYING_SEGMENTS: usize = 16;
+/// Copies stop counting toward these limits if none ends for this long, as when their sources are down.
 const COPY_STALL_TIMEOUT_MS: u64 = 600_000;
 const PASS_INTERVAL_MS: u64 = 1_000;
 /// New rows are placed without regard to disk limits, so passes continue while any node has one.
@@ -73,13 +80,36 @@ impl Executor {
         } else if cursor.progress_at_ms + COPY_STALL_TIMEOUT_MS < self.timestamp_ms {
             cursor.copying_segments.clear();
         }
+        cursor.pending_copies.clear();
+        for segment in cursor.copying_segments.clone() {
+            self.count_pending_copies(cursor, segment);
+        }
+    }
+
+    /// Counts `segment` for the replicas that its repair turns to first.
+    fn count_pending_copies(&self, cursor: &mut Rebalancing, segment: SegmentId) {
+        if !self.get_rules().has_rewrites {
+            return;
+        }
+        let holders = self.state.get_reported_holders(segment).nodes;
+        let replicas = self.state.list_replica_set(segment).unwrap_or_default();
+        let receivers = replicas.into_iter().filter(|node| !holders.contains(node));
+        for node in receivers.take(self.state.compute_holder_deficit(segment)) {
+            *cursor.pending_copies.entry(node).or_default() += 1;
+        }
     }
 
     /// The first pass only counts the loads and replaces expelled nodes, so it never waits.
     fn is_cursor_paused(&self, cursor: &Rebalancing) -> bool {
+        let max_segment_count = match self.get_rules().has_rewrites {
+            true => MAX_COPYING_SEGMENTS,
+            false => MAX_SERIAL_COPYING_SEGMENTS,
+        };
+        let max_pending_count = MAX_PENDING_RUNS * self.genesis.parameters().run_length;
         cursor.loads.is_some()
             && (cursor.resume_at_ms > self.timestamp_ms
-                || cursor.copying_segments.len() >= MAX_COPYING_SEGMENTS)
+                || cursor.copying_segments.len() >= max_segment_count
+                || (cursor.pending_copies.values()).any(|count| *count >= max_pending_count))
     }
 
     fn finish_pass(&mut self, mut cursor: Rebalancing) {

@@ -20,7 +20,7 @@ fn execute_as_node(
 }
 
 #[test]
-fn faulty_clusters_cannot_replace_an_open_checkpoint() {
+fn faulty_clusters_cannot_replace_a_recent_checkpoint() {
     let mut config = build_genesis_config(7, 1);
     config.max_faulty_clusters = 2;
     let chain = &mut TestChain::from_config(config);
@@ -37,7 +37,7 @@ fn faulty_clusters_cannot_replace_an_open_checkpoint() {
     execute_as_node(chain, 1, START).unwrap();
 
     assert_error!(execute_as_node(chain, 1, START), Rejection::InvalidInput(_));
-    chain.next_timestamp_ms += CHECKPOINT_OPEN_MS;
+    chain.next_timestamp_ms += CHECKPOINT_INTERVAL_MS;
     execute_as_node(chain, 1, START).unwrap();
     let counts = chain
         .state

@@ -80,9 +80,7 @@ fn check_invariants(fixture: &Fixture) {
     );
 }
 
-/// Returns the greatest number of segments that lacked holders at one time.
-fn finish_rebalancing(fixture: &mut Fixture, is_working: impl Fn(NodeId) -> bool) -> usize {
-    let mut max_deficient_count = 0;
+fn finish_rebalancing(fixture: &mut Fixture, is_working: impl Fn(NodeId) -> bool) {
     for _ in 0..MAX_BLOCK_COUNT {
         if fixture
             .chain
@@ -90,9 +88,9 @@ fn finish_rebalancing(fixture: &mut Fixture, is_working: impl Fn(NodeId) -> bool
             .get_rebalancing()
             .is_none_or(|x| x.is_settled)
         {
-            return max_deficient_count;
+            return;
         }
-        max_deficient_count = run_block(fixture, &is_working).max(max_deficient_count);
+        run_block(fixture, &is_working);
     }
     panic!(
         "the rebalancing has not ended: {:?}",
@@ -166,14 +164,30 @@ fn every_initial_cluster_is_replaced_and_the_chain_replays() {
 }
 
 #[test]
-fn doubling_the_clusters_evens_the_copies_at_a_bounded_rate_and_keeps_runs_together() {
+fn all_new_nodes_copy_at_once_and_none_has_more_than_two_runs_to_copy() {
+    let mut fixture = prepare_network(FORMAT_VERSION, (10, 1), 100);
+    while run_block(&mut fixture, |_| true) > 0 {}
+    fixture.chain.admit_cluster(20);
+    (0..20).for_each(|_| _ = run_block(&mut fixture, |_| false));
+    let (state, mut pending_counts) = (&fixture.chain.state, BTreeMap::<_, usize>::new());
+    for (segment, holders) in state.list_segments(fixture.table) {
+        let replicas = state.list_replica_set(segment).unwrap().into_iter();
+        let receivers = replicas.filter(|node| !holders.nodes.contains(node));
+        for node in receivers.take(state.compute_holder_deficit(segment)) {
+            *pending_counts.entry(node).or_default() += 1;
+        }
+    }
+    assert!(
+        pending_counts.len() == 20 && pending_counts.values().all(|count| *count <= 4),
+        "{pending_counts:?}"
+    );
+}
+
+#[test]
+fn doubling_the_clusters_evens_the_copies_and_keeps_runs_together() {
     let mut fixture = prepare_network(FORMAT_VERSION, (10, 1), 100);
     (0..10).for_each(|_| _ = fixture.chain.admit_cluster(2));
-    let max_deficient_count = finish_rebalancing(&mut fixture, |_| true);
-    assert!(
-        (1..=17).contains(&max_deficient_count),
-        "{max_deficient_count}"
-    );
+    finish_rebalancing(&mut fixture, |_| true);
     let counts = count_copies(&fixture, |node| node.cluster);
     assert!(
         counts.len() == 20 && counts.values().all(|x| (27..=33).contains(x)),

@@ -80,9 +80,11 @@ impl Backup {
         let manifest = manifest.with_context(|| {
             format!(
                 "{} has no checkpoint of the key {identity} that equals the one at height {} in the genesis \
-                 file. If this node has missed it, start the node with an empty data_dir",
+                 file. Do not use that file unless f + 1 operators have restored network {} from their own \
+                 backups. Then start this node with an empty data_dir",
                 self.directory.display(),
                 restoration.header.height,
+                genesis.network_id(),
             )
         })?;
         let state = self.read_state(genesis.clone(), &manifest)?;

@@ -12,7 +12,7 @@ use super::{
 use crate::{execute::Executor, state::entry::Holders};
 use tallyhouse_ledger_types::{Rebalancing, SegmentHolders, SegmentId, TableId};
 
-/// The rate at which the whole network starts to copy rows that it has not lost: 64 MiB/s.
+/// Before format 6, the rate at which the whole network started to copy rows that it had not lost: 64 MiB/s.
 const MOVED_BYTES_PER_MS: u64 = (64 << 20) / 1_000;
 /// The estimated size of one row of one vector on a holder's disk.
 const STORED_BYTES_PER_VALUE: u64 = 2;
@@ -251,8 +251,11 @@ impl Executor {
             add_load(loads, &assignment.holders, -(group.byte_count as i64));
             cursor.copying_segments.extend(&group.segments);
             cursor.progress_at_ms = self.timestamp_ms;
-            cursor.resume_at_ms = cursor.resume_at_ms.max(self.timestamp_ms)
-                + copy_count * group.byte_count / MOVED_BYTES_PER_MS;
+            (group.segments.iter()).for_each(|x| self.count_pending_copies(cursor, *x));
+            if !self.get_rules().has_rewrites {
+                cursor.resume_at_ms = cursor.resume_at_ms.max(self.timestamp_ms)
+                    + copy_count * group.byte_count / MOVED_BYTES_PER_MS;
+            }
         }
         holders
     }
