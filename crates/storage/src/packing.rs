@@ -1,15 +1,15 @@
 //! The compact byte encoding of one integer vector.
 
+mod bits;
+
 use std::{array::from_fn, iter::repeat_n};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyhouse_field::Backend;
-use tallyhouse_primitives::{
-    I256, IntSlice, IntVector,
-    codec::{Extension, wide_integer},
-    match_int_slice,
-};
+use tallyhouse_primitives::{I256, IntSlice, IntVector, codec::wide_integer, match_int_slice};
+
+pub use bits::PackedVector;
 
 /// Describes packed bytes. It depends on the values only, never on their [`IntVector`] variant,
 /// so that all replicas produce the same bytes.
@@ -48,89 +48,7 @@ enum Representation {
     Owned(IntVector),
 }
 
-/// A vector in the most compact format, for derived data.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct PackedVector {
-    packing: Packing,
-    /// Unless it is 0, `bytes` hold `value - min` in this many bits each, whatever the format.
-    #[serde(with = "Extension::<4>")]
-    bit_width: u8,
-    bytes: Bytes,
-}
-
 const WIDE_BYTES: usize = 32;
-/// A value of this many bits lies within one word, at any bit offset.
-const MAX_BIT_WIDTH: u32 = 56;
-
-impl PackedVector {
-    pub fn new(values: IntSlice<'_>) -> Self {
-        let (packing, bytes) = pack_vector(values);
-        Self {
-            packing,
-            bit_width: 0,
-            bytes: bytes.into(),
-        }
-    }
-
-    /// As [`Self::new`], without rounding values up to whole bytes. That saves about a third of the
-    /// bytes of codes and digits, which can then only be read all at once.
-    pub fn with_least_bits(values: IntSlice<'_>) -> Self {
-        let (min, max) = find_bounds(values);
-        let bit_width = I256::BITS - max.wrapping_sub(min).leading_zeros();
-        if !(2..=MAX_BIT_WIDTH).contains(&bit_width) {
-            return Self::new(values);
-        }
-        Self {
-            packing: Packing {
-                min,
-                max,
-                format: Format::Offset,
-            },
-            bit_width: bit_width as u8,
-            bytes: match_int_slice!(values, values => write_bits(values, min, bit_width)).into(),
-        }
-    }
-
-    /// Returns `None` unless the vector has `row_count` values, which the caller bounds.
-    pub fn unpack(&self, row_count: usize) -> Option<StoredVector> {
-        let (Packing { min, max, .. }, width) = (self.packing, usize::from(self.bit_width));
-        if width == 0 {
-            return self.packing.unpack(self.bytes.clone(), row_count);
-        }
-        if width > MAX_BIT_WIDTH as usize
-            || self.bytes.len() != row_count * width / 8 + size_of::<u64>()
-        {
-            return None;
-        }
-        let values = (0..row_count).map(|row| {
-            let word = self.bytes[row * width / 8..]
-                .first_chunk()
-                .copied()
-                .unwrap_or_default();
-            min.wrapping_add(
-                (u64::from_le_bytes(word) >> (row * width % 8) & ((1 << width) - 1)).into(),
-            )
-        });
-        Some(IntVector::collect_in_range(values, min, max).into())
-    }
-}
-
-/// Returns `value - min` in `width` bits each, padded so that a word can be read at each value.
-fn write_bits<T: Copy + Into<I256>>(values: &[T], min: I256, width: u32) -> Vec<u8> {
-    let mut bytes = vec![0; values.len() * width as usize / 8 + size_of::<u64>()];
-    let (mut offset, mut word, mut bit_count) = (0, 0u64, 0);
-    for value in values {
-        word |= (*value).into().as_u64().wrapping_sub(min.as_u64()) << bit_count;
-        bytes[offset..][..size_of::<u64>()].copy_from_slice(&word.to_le_bytes());
-        let byte_count = (bit_count + width) / 8;
-        (offset, word, bit_count) = (
-            offset + byte_count as usize,
-            word >> (8 * byte_count),
-            (bit_count + width) % 8,
-        );
-    }
-    bytes
-}
 
 impl Packing {
     /// Describes a vector of zeros, which has no bytes.
