@@ -29,6 +29,7 @@ mod placement;
 mod run;
 mod schedule;
 mod shard;
+mod stealing;
 mod table_pass;
 mod transfer;
 

@@ -15,7 +15,8 @@ use tokio::task::{AbortHandle, JoinError, JoinSet};
 
 use super::{
     building::Merge, cuboids::GroupingJob, directory::MergeFile, duties::Duties,
-    placement::rotate_nodes, table_pass::TablePass, transfer::RecordedGeneration,
+    placement::rotate_nodes, stealing::select_stolen_tasks, table_pass::TablePass,
+    transfer::RecordedGeneration,
 };
 use crate::Materializer;
 
@@ -281,6 +282,16 @@ impl Compactor {
             }
         }
         duties.tasks.sort_by_cached_key(Task::get_priority);
+        // A grouping uses all threads.
+        if !(duties.tasks.iter()).any(|x| matches!(x, Task::GroupSource(_))) {
+            let mut shards = std::mem::take(&mut duties.foreign_shards);
+            shards.sort_by_cached_key(|shard| shard.task.get_priority());
+            // The owner has started about as many as this node would.
+            let kept_count = shards
+                .first()
+                .map_or(0, |x| x.task.get_max_concurrency(false) + 1);
+            duties.tasks.extend(select_stolen_tasks(shards, kept_count));
+        }
         self.duties = duties;
         self.publish_duties();
     }

@@ -19,6 +19,7 @@ use super::{
     inventory::{MergeFiles, MergeReports, Report},
     placement::{ShardPlacement, count_sharing_nodes, is_copied_to_coordinators, rotate_nodes},
     schedule::{ScheduledMerge, count_shard_pages},
+    stealing::{ForeignShard, get_stealing_rank},
     table_pass::TablePass,
     transfer::RecordedGeneration,
 };
@@ -39,6 +40,7 @@ type RunNodes = (Arc<[NodeId]>, Instant);
 #[derive(Default)]
 pub(super) struct Duties {
     pub tasks: Vec<Task>,
+    pub foreign_shards: Vec<ForeignShard<Task>>,
     pub report: Report,
     pub pending_merges: HashMap<Digest, Arc<Merge>>,
     /// Each with the nodes that may approve it too.
@@ -399,15 +401,29 @@ impl ViewPass<'_> {
                 _ => 0,
             };
             let is_responsive = |node: &NodeId| self.table.peers.responsive_nodes.contains(node);
-            if let Some(rank) = placement.find_rank(self.get_node(), builder_count, is_responsive) {
-                let merge = merge.clone();
-                (duties.tasks).extend(self.has_rows.then_some(Task::BuildShard {
-                    merge,
-                    index,
-                    rank,
-                    is_signed: *signer_count > 0,
-                }));
+            let find_rank = |count| placement.find_rank(self.get_node(), count, is_responsive);
+            let build_task = |rank| Task::BuildShard {
+                merge: merge.clone(),
+                index,
+                rank,
+                is_signed: *signer_count > 0,
+            };
+            let quorum = membership.append_quorum();
+            if let Some(rank) = find_rank(builder_count) {
+                (duties.tasks).extend(self.has_rows.then(|| build_task(rank)));
                 is_building = true;
+            } else if self.is_run
+                && self.has_rows
+                && *signer_count == 0
+                && builder_count > 0
+                && let Some((rank, owner)) =
+                    find_rank(quorum).zip(placement.find_first(is_responsive))
+            {
+                duties.foreign_shards.push(ForeignShard {
+                    owner,
+                    is_stealable: rank == get_stealing_rank(quorum, self.view.id.0, index),
+                    task: build_task(rank),
+                });
             }
         }
         self.keep_file(generation, MergeFile::Buckets);

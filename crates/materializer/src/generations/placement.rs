@@ -114,6 +114,14 @@ impl<'a> ShardPlacement<'a> {
         }
     }
 
+    pub fn find_first(&self, is_counted: impl Fn(&NodeId) -> bool) -> Option<NodeId> {
+        self.candidates
+            .into_iter()
+            .flatten()
+            .copied()
+            .find(is_counted)
+    }
+
     /// Returns how many clusters have a candidate before `node` that `is_counted` accepts, if they are
     /// fewer than `limit` and do not include that of `node`.
     pub fn find_rank(
