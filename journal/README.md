@@ -97,6 +97,7 @@ Each file records one decision: the problem, the options with their measurements
 - [Review of row noise](row-noise-review.md)
 - [Row noise: what writers store](row-noise.md)
 - [Row noise for existing tables](noise-migration.md)
+- [Wider types, new names and CHECK lists](wider-types.md)
 - [Indexes over runs, and merges on all nodes](run-indexes.md)
 - [Releases 0.1.0 and 0.2.0 on 60 machines](scaling-of-early-releases.md)
 - [Scaling to 60 machines](scaling.md)

@@ -23,7 +23,9 @@ use tallyhouse_opening::VerifierKey;
 use tallyhouse_plan::{QueryPlan, ViewDefinition};
 use tallyhouse_primitives::{Digest, Identity};
 use tallyhouse_schema::{ColumnIndex, TableSchema};
-use tallyhouse_sql::{Access, Catalog, NamedRelation, PlanOutput, TableInfo, UnreadDictionary};
+use tallyhouse_sql::{
+    Access, Catalog, NamedRelation, NamedView, PlanOutput, TableInfo, UnreadDictionary,
+};
 use tallyhouse_verifier::{CompiledQuery, PieceCache, verify_answer};
 
 /// A verified answer to one plan.
@@ -75,7 +77,7 @@ pub trait AnswerSource: Sync {
     fn read_view(
         &self,
         name: &TableName,
-    ) -> impl Future<Output = Result<Option<(ViewDefinition, StateProof)>, ClientError>> + Send;
+    ) -> impl Future<Output = Result<Option<(NamedView, StateProof)>, ClientError>> + Send;
 
     /// Returns whether [`Self::answer_plan`] can answer the plan with this [`compute_plan_id`].
     fn can_answer_plan(&self, _plan_id: &Digest) -> bool {
@@ -120,7 +122,7 @@ pub trait AnswerSource: Sync {
 pub struct QueryRecord<C> {
     pub tables: BTreeMap<TableName, (Arc<TableSnapshot>, Arc<TableInfo>)>,
     /// The views that the query names.
-    pub views: BTreeMap<TableName, (ViewDefinition, StateProof)>,
+    pub views: BTreeMap<TableName, (NamedView, StateProof)>,
     /// By [`compute_plan_id`].
     pub answers: BTreeMap<Digest, PlanAnswer<C>>,
     /// By the id of a plan, in whose place `answers` has a stable form.

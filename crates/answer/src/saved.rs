@@ -16,10 +16,12 @@ use tallyhouse_ledger_types::{
     CertifiedHeader, EpochChange, EpochHistory, Genesis, StateProof, TableName,
 };
 use tallyhouse_opening::VerifierKey;
-use tallyhouse_plan::{QueryPlan, ViewDefinition};
+use tallyhouse_plan::QueryPlan;
 use tallyhouse_primitives::{AnswerRules, Digest, Identity, codec};
 use tallyhouse_schema::{ColumnIndex, Dictionaries, Dictionary};
-use tallyhouse_sql::{Bindings, Datum, SqlType, Statement, WindowScope, parse_statement};
+use tallyhouse_sql::{
+    Bindings, Datum, NamedView, SqlType, Statement, WindowScope, parse_statement,
+};
 use tallyhouse_verifier::{Answer, NoCache};
 
 use crate::{
@@ -381,7 +383,7 @@ impl AnswerSource for SavedSource<'_> {
     async fn read_view(
         &self,
         name: &TableName,
-    ) -> Result<Option<(ViewDefinition, StateProof)>, ClientError> {
+    ) -> Result<Option<(NamedView, StateProof)>, ClientError> {
         let Some(proof) = self.saved.views.get(name) else {
             return Ok(None);
         };

@@ -262,6 +262,9 @@ impl Client {
                     .consent_to_retention(&table, retention_days, deadline)
                     .await;
             }
+            Statement::RenameTable { table, name } => {
+                return self.rename_table(&table, name, deadline).await;
+            }
             Statement::AddRowNoise { table, options } => {
                 return self.add_row_noise(&table, &options, deadline).await;
             }

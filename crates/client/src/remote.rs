@@ -29,7 +29,7 @@ use tallyhouse_connection::{Connection, DictionaryChoice, HeaderMinimum};
 use tallyhouse_ledger_types::{
     Access, AggregateTerms, StateProof, StateQuery, Table, TableId, TableName,
 };
-use tallyhouse_plan::{CodeLimits, QueryPlan, ViewDefinition};
+use tallyhouse_plan::{CodeLimits, QueryPlan};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::{
     AttemptError, ErrorCause, ErrorClass,
@@ -40,6 +40,7 @@ use tallyhouse_rpc::{
     summarize_attempt_errors,
 };
 use tallyhouse_schema::ColumnIndex;
+use tallyhouse_sql::NamedView;
 use tallyhouse_wallet::{Charge, PriceLimit, Wallet};
 use tokio::{
     sync::{Mutex, RwLock},
@@ -617,7 +618,7 @@ impl AnswerSource for RemoteSource<'_> {
     async fn read_view(
         &self,
         name: &TableName,
-    ) -> Result<Option<(ViewDefinition, StateProof)>, ClientError> {
+    ) -> Result<Option<(NamedView, StateProof)>, ClientError> {
         let read_at = |header| {
             let queries = vec![StateQuery::View(name.clone())];
             self.connection

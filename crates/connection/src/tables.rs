@@ -11,7 +11,9 @@ use parking_lot::Mutex;
 use tallyhouse_client_types::{
     ClientError, TableSnapshot, read_table_access, report_unknown_table,
 };
-use tallyhouse_ledger_types::{Access, StateQuery, Table, TableHead, TableId, TableName};
+use tallyhouse_ledger_types::{
+    Access, StateQuery, StateReader, Table, TableHead, TableId, TableName,
+};
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::messages::state::{HeaderChoice, ReadDictionary};
 use tallyhouse_schema::{ColumnIndex, Dictionaries, Dictionary};
@@ -64,6 +66,26 @@ impl Connection {
             read_table_access(state, name, self.identity())
         });
         self.complete_table(name, read.await?, choice).await
+    }
+
+    /// As [`Self::read_table`], for the same table as `earlier`, whatever its name is by now.
+    pub async fn refresh_table(
+        &self,
+        earlier: &Table,
+        header: HeaderChoice,
+    ) -> Result<TableSnapshot, ClientError> {
+        let (table, requester) = (earlier.id, self.identity());
+        let queries = vec![
+            StateQuery::TableById(table),
+            StateQuery::Access { table, requester },
+        ];
+        let read = self.read_state(header, queries, |state| {
+            state
+                .get_table(table)
+                .zip(state.get_access(table, requester))
+        });
+        self.complete_table(&earlier.definition.name, read.await?, DictionaryChoice::All)
+            .await
     }
 
     pub fn build_table_query(&self, name: &TableName) -> StateQuery {

@@ -36,7 +36,7 @@ impl RowPositions {
 }
 
 impl NoiseSecret {
-    /// It depends on the table's name instead of its id, so that a table which is dropped, created and
+    /// It depends on the table's first name instead of its id, so that a table which is dropped, created and
     /// loaded again gives buyers no second draw.
     pub fn derive(key: &SigningKey, table: &TableName) -> Self {
         let input = (key.to_seed(), table);

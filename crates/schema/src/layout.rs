@@ -4,7 +4,8 @@ use tallyhouse_primitives::{I256, IntSlice};
 
 use crate::{Column, ColumnIndex, DataType, Role, TableSchema, value::DAY_LIMITS};
 
-/// A digit takes at most 2^11 values, so that a look-up table over it fits in a page.
+/// A digit takes at most 2^11 values, so that a look-up table over it fits in a page. The last one of a column
+/// whose type was widened takes more.
 const MAX_DIGIT_BITS: u32 = 11;
 const DECIMAL_RADIX: i128 = 1000;
 
@@ -144,7 +145,9 @@ impl Layout {
             (min, max) = DAY_LIMITS.into_inner();
         }
         if !matches!(column.role, Role::Time | Role::Identifier) {
-            for radix in choose_radixes(min, max) {
+            let (low, high) = (column.initial_range.as_deref())
+                .map_or((min, max), |x| (0.min(*x.start()), 0.max(*x.end())));
+            for radix in choose_radixes(low, high) {
                 digits.push(self.allocate_digit(weight, 0, radix - 1));
                 (weight, min, max) = (weight * radix, min.div_euclid(radix), max.div_euclid(radix));
             }

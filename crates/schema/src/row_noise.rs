@@ -1,12 +1,17 @@
 //! The hidden columns of row noise: a perturbed value beside each measure, a perturbed flag for each
 //! listed threshold, and the seed of each row of a mutable table. See `journal/row-noise.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::Digest;
 
-use crate::{Column, ColumnIndex, DataType, Layout, Role, SchemaError, TableSchema};
+use crate::{
+    Column, ColumnIndex, DataType, Layout, Role, SchemaError, TableSchema, table::contains_range,
+};
 
 /// The flags of thresholds that share a bucket have more noise.
 pub const MAX_MEASURE_THRESHOLDS: usize = 8;
@@ -131,18 +136,19 @@ impl Perturbation {
 
     /// Returns the hidden column for the measure `source`.
     fn build_column(self, source: &Column) -> Column {
-        let (min, max) = (source.integer_range()).map_or((0, 0), |range| range.into_inner());
-        let range = match self.threshold {
-            None => -self.bound_value(min.saturating_neg())..=self.bound_value(max),
+        let bound_range = |range: &RangeInclusive<i128>| match self.threshold {
+            None => {
+                -self.bound_value(range.start().saturating_neg())..=self.bound_value(*range.end())
+            }
             Some(_) => -4..=5,
         };
+        let range = bound_range(&source.integer_range().unwrap_or(0..=0));
         let scale = match (source.data_type, self.threshold) {
             (DataType::Decimal { scale, .. }, None) => Some(scale),
             _ => None,
         };
         let has_range = |data_type: &DataType| {
-            (data_type.integer_range())
-                .is_some_and(|x| x.contains(range.start()) && x.contains(range.end()))
+            (data_type.integer_range()).is_some_and(|x| contains_range(&x, &range))
         };
         let integer_type = [DataType::Integer, DataType::BigInt]
             .into_iter()
@@ -160,6 +166,7 @@ impl Perturbation {
         };
         Column {
             is_nullable: source.is_nullable,
+            initial_range: (source.initial_range.as_deref()).map(|x| bound_range(x).into()),
             check_range: Some(range),
             derivation: Some(Derivation::Perturbed(self)),
             history: source.history,
@@ -249,14 +256,16 @@ pub(crate) fn append_perturbed_columns(
     Ok(())
 }
 
-/// Gives each perturbed column the name and the history that follow from those of its measure.
+/// Gives each perturbed column the name, the type and the history that follow from those of its measure.
 pub(crate) fn update_perturbed_columns(columns: &mut [Column]) {
     for index in 0..columns.len() {
         let perturbation = columns.get(index).and_then(Column::get_perturbation);
         let updated =
             perturbation.and_then(|x| Some(x.build_column(columns.get(usize::from(x.source))?)));
         if let (Some(column), Some(updated)) = (columns.get_mut(index), updated) {
-            (column.name, column.history.is_dropped) = (updated.name, updated.history.is_dropped);
+            let is_added = column.history.is_added;
+            *column = updated;
+            column.history.is_added = is_added;
         }
     }
 }

@@ -1,9 +1,9 @@
 //! Table schemas and their validation.
 
-use std::ops::RangeInclusive;
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::codec::Extension;
+use tallyhouse_primitives::codec::{self, Extension};
 
 use crate::{
     DataType, Derivation, MAX_DICTIONARY_TEXT_BYTES, MAX_MEASURE_THRESHOLDS, MAX_TABLE_THRESHOLDS,
@@ -13,6 +13,8 @@ use crate::{
 /// The limit on the columns that are not hidden.
 pub const MAX_COLUMNS: usize = 256;
 const MAX_NAME_BYTES: usize = 63;
+/// The limit on all of a table's [`Column::allowed_values`], which every query downloads.
+const MAX_ALLOWED_VALUE_BYTES: usize = 32 << 10;
 
 /// The index of a column in [`TableSchema::columns`].
 pub type ColumnIndex = u16;
@@ -36,11 +38,18 @@ pub enum Role {
 pub struct Column {
     pub name: String,
     pub data_type: DataType,
+    /// The range that the column had before `ALTER COLUMN ... TYPE` first widened it. It decides the radixes of
+    /// the digits, so stored rows stay valid, and only the last digit gets wider.
+    #[serde(with = "Extension::<6>")]
+    pub initial_range: Option<Box<RangeInclusive<i128>>>,
     pub is_nullable: bool,
     /// Whether it is part of the primary key, which is unique among each writer's live rows.
     #[serde(with = "Extension::<4>")]
     pub is_key: bool,
     pub role: Role,
+    /// The list of a constraint `CHECK (column IN (...))`. NULL passes it.
+    #[serde(with = "Extension::<6>")]
+    pub allowed_values: Option<Arc<BTreeSet<Value>>>,
     /// The bounds of a `CHECK` constraint on a numeric column. Narrow bounds need fewer digits.
     pub check_range: Option<RangeInclusive<i128>>,
     /// Set if the column is hidden.
@@ -92,6 +101,16 @@ pub enum SchemaError {
     ThresholdCount,
     #[error("the table already has row noise, whose options never change")]
     NoiseExists,
+    #[error("the table's CHECK lists have {0} bytes, expected at most {MAX_ALLOWED_VALUE_BYTES}")]
+    AllowedValueBytes(usize),
+    #[error(
+        "column {name:?} cannot change from {old} to {new}: expected a longer VARCHAR, or a numeric type with the same scale and all earlier values; add a column of the new type instead"
+    )]
+    NotWider {
+        name: String,
+        old: DataType,
+        new: DataType,
+    },
     #[error("column {name:?} {reason}")]
     InvalidColumn { name: String, reason: &'static str },
 }
@@ -106,6 +125,10 @@ pub fn validate_name(name: &str) -> Result<(), SchemaError> {
     Ok(())
 }
 
+pub(crate) fn contains_range(outer: &RangeInclusive<i128>, inner: &RangeInclusive<i128>) -> bool {
+    outer.contains(inner.start()) && outer.contains(inner.end())
+}
+
 impl Column {
     /// Returns a nullable column without a `CHECK` constraint.
     pub fn new(name: impl Into<String>, data_type: DataType, role: Role) -> Self {
@@ -115,6 +138,8 @@ impl Column {
             is_nullable: true,
             is_key: false,
             role,
+            initial_range: None,
+            allowed_values: None,
             check_range: None,
             derivation: None,
             history: ColumnHistory::default(),
@@ -146,6 +171,24 @@ impl Column {
 
     /// Checks `value` against the type and constraints, and returns the reason if it does not fit.
     pub fn validate_value(&self, value: &Value) -> Result<(), String> {
+        self.validate_type(value)?;
+        match self.is_listed_value(value) {
+            true => Ok(()),
+            false => Err("the value violates the CHECK constraint: it is not in the list".into()),
+        }
+    }
+
+    /// Returns whether `value` passes [`Self::allowed_values`].
+    pub fn is_listed_value(&self, value: &Value) -> bool {
+        *value == Value::Null || (self.allowed_values.as_ref()).is_none_or(|x| x.contains(value))
+    }
+
+    /// Returns the encoded size of [`Self::allowed_values`].
+    pub fn count_list_bytes(&self) -> usize {
+        (self.allowed_values.as_ref()).map_or(0, |values| codec::encode(values).len())
+    }
+
+    fn validate_type(&self, value: &Value) -> Result<(), String> {
         match (value, self.data_type, self.integer_range()) {
             (Value::Null, ..) if self.is_nullable || self.history.is_dropped => Ok(()),
             (Value::Null, ..) => Err("NULL violates the NOT NULL constraint".into()),
@@ -208,12 +251,24 @@ impl Column {
                 .data_type
                 .integer_range()
                 .filter(|_| self.data_type.is_numeric());
-            let is_within = |limits: RangeInclusive<i128>| {
-                limits.contains(range.start()) && limits.contains(range.end())
-            };
-            if range.is_empty() || !limits.is_some_and(is_within) {
+            if range.is_empty() || !limits.is_some_and(|x| contains_range(&x, range)) {
                 return Some("needs a numeric type and a non-empty CHECK range within that type");
             }
+        }
+        if let Some(initial) = &self.initial_range
+            && (initial.is_empty()
+                || !self.data_type.is_numeric()
+                || !(self.integer_range()).is_some_and(|x| contains_range(&x, initial)))
+        {
+            return Some("needs a numeric type whose range has that of its earlier type");
+        }
+        let is_invalid =
+            |value: &Value| *value == Value::Null || self.validate_type(value).is_err();
+        if (self.allowed_values.as_ref()).is_some_and(|x| x.is_empty() || x.iter().any(is_invalid))
+        {
+            return Some(
+                "needs a CHECK list of at least one value, all of which it can store and none of which is NULL",
+            );
         }
         if self.is_key && (self.is_nullable || self.is_optional_input()) {
             return Some("is part of the primary key, so it cannot be NULL, added or dropped");
@@ -279,6 +334,10 @@ impl TableSchema {
             if let Some(reason) = column.find_definition_error(earlier_columns) {
                 return Err(column.report_error(reason));
             }
+        }
+        let list_bytes = columns.iter().map(Column::count_list_bytes).sum();
+        if list_bytes > MAX_ALLOWED_VALUE_BYTES {
+            return Err(SchemaError::AllowedValueBytes(list_bytes));
         }
         if let NoiseMode::Rows(noise) | NoiseMode::Pending(noise) = noise_mode {
             noise.validate_columns(&columns)?;

@@ -89,6 +89,14 @@ impl DataType {
         format!("{sign}{}.{:0width$}", magnitude / unit, magnitude % unit)
     }
 
+    /// Returns the number of fractional digits.
+    pub fn get_scale(self) -> u8 {
+        match self {
+            Self::Decimal { scale, .. } => scale,
+            _ => 0,
+        }
+    }
+
     pub fn is_numeric(self) -> bool {
         matches!(
             self,

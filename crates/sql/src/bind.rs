@@ -60,6 +60,8 @@ pub struct View {
     pub syntax: Box<ast::Query>,
     /// The earlier schema of its table whose column names and positions `syntax` uses, if any.
     pub schema: Option<TableSchema>,
+    /// See [`crate::NamedView::table_name`].
+    pub table_name: Option<String>,
 }
 
 pub struct Binder<'a> {

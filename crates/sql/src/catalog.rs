@@ -109,8 +109,24 @@ pub trait Catalog: Sync {
 #[derive(Debug, Clone, PartialEq)]
 pub enum NamedRelation {
     Table(Arc<TableInfo>),
-    /// The definition of a materialized view, whose table is in the view's namespace.
-    View(ViewDefinition),
+    View(NamedView),
+}
+
+/// A materialized view, whose table is in the view's namespace.
+#[derive(Debug, Clone, PartialEq)]
+pub struct NamedView {
+    pub definition: ViewDefinition,
+    /// The current name of its table, if that has been renamed. The view's text may have an earlier one.
+    pub table_name: Option<String>,
+}
+
+impl From<ViewDefinition> for NamedView {
+    fn from(definition: ViewDefinition) -> Self {
+        Self {
+            definition,
+            table_name: None,
+        }
+    }
 }
 
 /// `name`, or `"<identity>".name`.

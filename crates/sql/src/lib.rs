@@ -25,8 +25,8 @@ pub use bind::{
 };
 pub use cancellation::{CancellationGuard, check_cancellation};
 pub use catalog::{
-    Access, Bindings, Catalog, NamedRelation, PlanOutput, TableInfo, TableName, UnreadDictionary,
-    WindowScope,
+    Access, Bindings, Catalog, NamedRelation, NamedView, PlanOutput, TableInfo, TableName,
+    UnreadDictionary, WindowScope,
 };
 pub use error::{SqlError, SqlState};
 pub use local::PartialOperation;

@@ -74,6 +74,11 @@ pub enum Statement {
         lifetime: LifetimeOptions,
         replication: ReplicationOptions,
     },
+    /// `ALTER TABLE table RENAME TO name`.
+    RenameTable {
+        table: TableName,
+        name: String,
+    },
     /// `ALTER TABLE table SET (noise = true, ...)`.
     AddRowNoise {
         table: TableName,

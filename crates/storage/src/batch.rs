@@ -216,6 +216,13 @@ fn check_column(
                 let (low, high) = find_bounds(values);
                 (lowest, highest) = (lowest + low * digit.weight, highest + high * digit.weight);
             }
+            if column.allowed_values.is_some() {
+                let integers = rows.read_integers(layout);
+                let is_listed = |row: usize| column.is_listed_value(&Value::Integer(integers[row]));
+                if !present_rows.clone().all(is_listed) {
+                    return Err("a value is not in the list of the CHECK constraint".into());
+                }
+            }
             let range = column.integer_range().unwrap_or(0..=0);
             let is_in_range = |value: I256| value >= *range.start() && value <= *range.end();
             // The digits' bounds usually settle the range without a pass over the rows.
@@ -240,7 +247,32 @@ fn check_column(
 
 #[cfg(test)]
 mod tests {
+    use tallyhouse_schema::{DataType, Role, RowBatch};
+
     use super::*;
+
+    #[test]
+    fn a_value_outside_a_check_list_is_refused() {
+        let text = DataType::Varchar { max_length: None };
+        for (data_type, values) in [
+            (DataType::Integer, [1, 2].map(Value::Integer)),
+            (text, ["a", "b"].map(|x| Value::Text(x.into()))),
+        ] {
+            let mut column = Column::new("x", data_type, Role::Plain);
+            let (unchecked, dictionaries) = (
+                TableSchema::new(vec![column.clone()]).unwrap(),
+                Dictionaries::new(),
+            );
+            column.allowed_values = Some(BTreeSet::from([values[0].clone()]).into());
+            let schema = TableSchema::new(vec![column]).unwrap();
+            let is_accepted = |value| {
+                let rows = RowBatch::from_rows(1, [vec![Value::Null], vec![value]]);
+                let bytes = pack_rows(&rows.encode(&unchecked, &dictionaries).unwrap());
+                unpack_rows(&bytes, 2, &schema, &dictionaries).is_ok()
+            };
+            assert_eq!(values.map(is_accepted), [true, false]);
+        }
+    }
 
     #[test]
     fn encodings_match_their_pins() {

@@ -259,7 +259,7 @@ impl Catalog for UserCatalog<'_> {
 
     async fn get_relation(&self, name: &TableName) -> Result<NamedRelation, SqlError> {
         match self.database.views.get(&name.name) {
-            Some(definition) => Ok(NamedRelation::View(definition.clone())),
+            Some(definition) => Ok(NamedRelation::View(definition.clone().into())),
             None => self.get_table(name).await.map(NamedRelation::Table),
         }
     }

@@ -308,11 +308,8 @@ impl TableEncoder {
         header: HeaderChoice,
         deadline: Instant,
     ) -> Result<Arc<TableSnapshot>, ClientError> {
-        let read_table = || self.client.read_table(&self.table.definition.name, header);
+        let read_table = || self.client.refresh_table(&self.table, header);
         let snapshot = Arc::new(retry_until(deadline, read_table).await?);
-        if snapshot.table.id != self.table.id {
-            return Err(Rejection::UnknownTable(self.table.id).into());
-        }
         self.advance_snapshot(snapshot.clone());
         Ok(snapshot)
     }

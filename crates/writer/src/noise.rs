@@ -15,7 +15,8 @@ pub(crate) enum RowIdentities {
     Revisions(Vec<RowSeed>),
 }
 
-/// Returns the secret from which this client derives the seeds of its new rows in `table`. Another secret
+/// Returns the secret from which this client derives the seeds of its new rows in the table whose first name
+/// was `table`. Another secret
 /// would give a row that is written again a second draw, so it must outlast a rotation of the key.
 pub fn derive_noise_secret(connection: &Connection, table: &TableName) -> NoiseSecret {
     NoiseSecret::derive(connection.key(), table)
@@ -29,7 +30,7 @@ impl TableEncoder {
         identities: RowIdentities,
     ) -> Result<DraftBatch, BatchError> {
         let schema = self.stored_schema();
-        let secret = derive_noise_secret(&self.client, &self.table.definition.name);
+        let secret = derive_noise_secret(&self.client, &self.table.definition.get_first_name());
         let (mut seeds, positions) = match identities {
             RowIdentities::Positions(positions) => (Vec::new(), positions),
             RowIdentities::Revisions(seeds) => (seeds, RowPositions::default()),

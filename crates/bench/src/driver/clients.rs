@@ -74,7 +74,8 @@ impl Participants {
 
     /// Returns what the perturbed columns of `table`, which has `writer_count` writers, depend on.
     pub fn describe_noise(&self, table: &Table, writer_count: usize, reads_flags: bool) -> Noise {
-        let derive_secret = |key: &SigningKey| NoiseSecret::derive(key, &table.definition.name);
+        let derive_secret =
+            |key: &SigningKey| NoiseSecret::derive(key, &table.definition.get_first_name());
         let keys = (0..writer_count).map(|index| self.derive_key(&format_writer_name(index)));
         Noise {
             schema: table.definition.schema.clone(),

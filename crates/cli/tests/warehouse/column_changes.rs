@@ -190,3 +190,126 @@ async fn a_feed_without_texts_continues_after_a_column_is_replaced() {
         assert_eq!(rows.join(" "), expected);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_views_and_noise_outlive_a_wider_type_and_a_new_name() {
+    const LARGE: i64 = 1 << 60;
+    let fixture = Fixture::start_network(NetworkOptions {
+        nodes_per_cluster: 1,
+        ..NetworkOptions::default()
+    })
+    .await;
+    let (owner, buyer, mut name) = (&fixture.owner, &fixture.buyer, fixture.get_table_name());
+    fixture.run_statements(&[
+        "CREATE MATERIALIZED VIEW totals AS SELECT calls.port, sum(dwell) AS total FROM calls GROUP BY 1",
+        "CREATE MATERIALIZED VIEW extremes AS SELECT port, max(dwell) AS most FROM calls GROUP BY 1",
+        "CREATE INDEX by_dwell ON calls (dwell) WITH (merged = true)",
+    ]).await;
+    fixture.grant_aggregate("exact = false").await;
+    let open_writer = async |name| TableWriter::open(owner.connection(), &name, TIMEOUT).await;
+    let old_writer = open_writer(name.clone()).await.unwrap();
+    old_writer.write_rows(build_rows(0..8_192)).await.unwrap();
+    fixture.wait_for_merged_segments("totals", 8).await;
+    let perturbed_sum = "SELECT sum(dwell) FROM calls";
+    let expected = query_lines(buyer, perturbed_sum).await;
+    (fixture.run_statements(&["ALTER TABLE calls ALTER dwell TYPE BIGINT"])).await;
+    buyer
+        .connection()
+        .read_current_header(Instant::now() + TIMEOUT)
+        .await
+        .unwrap();
+    assert_eq!(query_lines(buyer, perturbed_sum).await, expected);
+
+    (fixture.run_statements(&[
+        "ALTER TABLE calls RENAME TO moves",
+        "CREATE TABLE calls (port TEXT, dwell INT)",
+    ]))
+    .await;
+    // A new value makes the writer read its table again.
+    let mut rows = build_rows(8_192..9_000);
+    rows.columns[1][0] = Value::Text("NEW".into());
+    old_writer.write_rows(rows).await.unwrap();
+    let get_value = |id: i64| match id {
+        ..9_000 => get_dwell(id),
+        _ => get_dwell(id).map(|x| x * (LARGE >> 10) + id),
+    };
+    let mut rows = build_rows(9_000..16_384);
+    let values =
+        (9_000..16_384).map(|id| get_value(id).map_or(Value::Null, |x| Value::Integer(x.into())));
+    (name.name, rows.columns[3]) = ("moves".into(), values.collect());
+    (open_writer(name).await.unwrap().write_rows(rows).await).unwrap();
+    (fixture.run_statements(&["DROP TABLE calls", "ALTER TABLE moves RENAME TO calls"])).await;
+    for view in ["totals", "by_dwell"] {
+        fixture.wait_for_merged_segments(view, 16).await;
+    }
+    fixture
+        .run_statements(&[
+            "ALTER TABLE calls RENAME TO moves",
+            "CREATE TABLE calls (port TEXT, dwell INT)",
+            "AUDIT VIEW totals",
+            "AUDIT VIEW extremes",
+            "AUDIT INDEX by_dwell",
+        ])
+        .await;
+
+    let mut values = Vec::from_iter((0..16_384).filter_map(get_value).map(i128::from));
+    values.sort_unstable();
+    let count_values =
+        |min: i128, max: i128| values.iter().filter(|x| (min..=max).contains(*x)).count() as i128;
+    let (last, total) = (values[values.len() - 1], values.iter().sum());
+    for (sql, expected) in [
+        ("sum(total) FROM totals", total),
+        ("max(most) FROM extremes", last),
+        ("sum(dwell) FROM moves WHERE id >= 0", total),
+        ("min(dwell) FROM moves WHERE id >= 0", values[0]),
+        (
+            "count(*) FROM moves WHERE dwell BETWEEN -7 AND 60",
+            count_values(-7, 60),
+        ),
+        (
+            "count(*) FROM moves WHERE dwell > 5000000000",
+            count_values(5_000_000_001, last),
+        ),
+        (
+            "count(*) FROM moves WHERE dwell % 7 = 0",
+            values.iter().filter(|x| *x % 7 == 0).count() as i128,
+        ),
+        (
+            "percentile_disc(0.9) WITHIN GROUP (ORDER BY dwell) FROM moves",
+            values[(values.len() * 9).div_ceil(10) - 1],
+        ),
+    ] {
+        let sql = format!("SELECT {sql}");
+        assert_eq!(
+            query_lines(owner, &sql).await,
+            [expected.to_string()],
+            "{sql}"
+        );
+    }
+    assert_eq!(
+        query_lines(buyer, "SELECT sum(dwell) FROM moves").await,
+        query_lines(owner, "SELECT sum(perturbed(dwell)) FROM moves").await
+    );
+
+    // A row that is written again gets its first noise.
+    let insert = |table| format!("INSERT INTO {table} (id, fee) VALUES (1, 100000), (2, 200000)");
+    fixture
+        .run_statements(&[
+            "CREATE TABLE fees (id INT PRIMARY KEY, fee INT CHECK (fee >= 0), firm TEXT)
+            WITH (measures = 'fee', writer_column = 'firm', mutable = true)",
+            &insert("fees"),
+        ])
+        .await;
+    let expected = query_lines(owner, "SELECT perturbed(fee) FROM fees ORDER BY id").await;
+    fixture
+        .run_statements(&[
+            "ALTER TABLE fees RENAME TO charges",
+            "ALTER TABLE charges ALTER id TYPE BIGINT, ALTER fee TYPE DECIMAL(20)",
+            "DELETE FROM charges",
+            &insert("charges"),
+            "INSERT INTO charges (id, fee) VALUES (5000000000, 1e19)",
+        ])
+        .await;
+    let sql = "SELECT perturbed(fee) FROM charges WHERE fee < 1e19 ORDER BY id";
+    assert_eq!(query_lines(owner, sql).await, expected);
+}

@@ -181,6 +181,24 @@ impl Client {
         }
     }
 
+    pub(crate) async fn rename_table(
+        &self,
+        table: &TableName,
+        name: String,
+        deadline: Instant,
+    ) -> Result<Response, ClientError> {
+        let (header, Table { id, .. }) = self.find_own_table(table, deadline).await?;
+        let operations = vec![Operation::RenameTable { table: id, name }];
+        (self.execute_operations(
+            header,
+            StatementScope::Name(&table.name),
+            operations,
+            deadline,
+        ))
+        .await?;
+        Ok(Response::from_tag("ALTER TABLE"))
+    }
+
     pub(crate) async fn consent_to_retention(
         &self,
         name: &TableName,

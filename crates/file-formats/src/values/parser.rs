@@ -74,7 +74,8 @@ impl ValueParser {
     #[inline]
     pub fn validate_value(&self, value: Value) -> Result<Value, InputError> {
         match (&value, &self.range) {
-            (Value::Integer(integer), Some(range)) if range.contains(integer) => {}
+            (Value::Integer(integer), Some(range))
+                if range.contains(integer) && self.column.is_listed_value(&value) => {}
             _ => self
                 .column
                 .validate_value(&value)

@@ -272,6 +272,12 @@ pub enum Operation {
         load_id: u64,
         progress: crate::LoadProgress,
     },
+    /// Changes a table's name within its namespace, which must be the signer's. Owner only.
+    RenameTable {
+        #[serde(serialize_with = "Extension::<6>::serialize_variant")]
+        table: TableId,
+        name: String,
+    },
     /// Starts a pass of rewrites as soon as the table has no other. Owner only.
     Vacuum {
         #[serde(serialize_with = "Extension::<6>::serialize_variant")]

@@ -33,6 +33,9 @@ pub struct TableDefinition {
 /// What statements have changed since a table's creation.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Alterations {
+    /// The name that the table was created with, if it has been renamed.
+    #[serde(with = "Extension::<6>")]
+    pub first_name: Option<String>,
     /// One for each statement that changed the columns, the oldest first.
     pub earlier_schemas: Vec<SchemaDelta>,
     pub ownership: Ownership,
@@ -44,6 +47,15 @@ impl TableDefinition {
             .ownership
             .owner
             .unwrap_or(self.name.namespace)
+    }
+
+    /// Returns the name that the table was created with, from which writers derive their noise.
+    pub fn get_first_name(&self) -> TableName {
+        let name = self.alterations.first_name.as_ref();
+        TableName {
+            namespace: self.name.namespace,
+            name: name.unwrap_or(&self.name.name).clone(),
+        }
     }
 
     /// Returns every schema that the table has had. The index of each is its schema version.

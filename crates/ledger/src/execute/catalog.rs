@@ -150,6 +150,29 @@ impl Executor {
         Ok(())
     }
 
+    pub(super) fn rename_table(
+        &mut self,
+        signer: Identity,
+        table: TableId,
+        name: &String,
+    ) -> Result<(), Rejection> {
+        let mut definition = TableDefinition::clone(&*self.check_owner(signer, table)?);
+        // The recipient of one table must not take the other names of its namespace.
+        if signer != definition.name.namespace {
+            return Err(reject_input(
+                "a table in another key's namespace cannot be renamed",
+            ));
+        }
+        self.check_new_name(signer, name)?;
+        let old_name = std::mem::replace(&mut definition.name.name, name.clone());
+        self.state.remove::<TableNames>(&signer, &old_name);
+        self.state.put::<TableNames>(signer, name.clone(), table);
+        definition.alterations.first_name.get_or_insert(old_name);
+        (self.state).put::<TableDefinitions>((), table, Arc::new(definition));
+        // Clients take tables of equal versions to be equal.
+        self.edit_content(table).map(drop)
+    }
+
     /// Adds a table with `deposit` to the account of `owner`.
     pub(super) fn lock_deposit(&mut self, owner: Identity, deposit: u64) -> Result<(), Rejection> {
         check_limit(

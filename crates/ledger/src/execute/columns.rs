@@ -1,8 +1,8 @@
-//! Adding, renaming and dropping columns. Only a later rewrite changes stored units.
+//! Adding, renaming, widening and dropping columns. Only a later rewrite changes stored units.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use tallyhouse_plan::{AggregatePolicy, Expr, ViewKind};
+use tallyhouse_plan::{AggregatePolicy, Expr, TableBounds, ViewKind};
 use tallyhouse_primitives::{Digest, Identity};
 use tallyhouse_schema::{
     ColumnChange, ColumnIndex, Layout, MAX_COLUMNS, Role, SchemaDelta, TableSchema,
@@ -11,7 +11,8 @@ use tallyhouse_schema::{
 use super::{Executor, catalog::reject_input};
 use crate::state::entry::{Allowances, Collection, Grants, TableDefinitions};
 use tallyhouse_ledger_types::{
-    Grant, Grantee, Rejection, StateReader, TableDefinition, TableId, View, internal::check_limit,
+    Grant, Grantee, MAX_DICTIONARY_VALUES, Rejection, StateReader, TableDefinition, TableId, View,
+    internal::check_limit,
 };
 
 /// Each change validates the whole schema.
@@ -77,6 +78,8 @@ impl Executor {
         self.check_grant_columns(table, &schema)?;
         self.release_view_columns(signer, table, old, &schema)?;
         self.replace_row_key_views(signer, table, old, &schema)?;
+        self.replace_widened_views(table, old, &schema)?;
+        self.check_dictionaries(table, old, &schema)?;
         self.keep_unlimited_dimension(table, old, &schema);
         // All blocks of a segment have the same vectors, and all signers of a chunk clear the same ones.
         let list_histories =
@@ -171,7 +174,7 @@ impl Executor {
         for ((index, old), new) in old
             .iter_columns()
             .zip(new.columns())
-            .filter(|((_, x), y)| x != y)
+            .filter(|((_, x), y)| (&x.name, x.history) != (&y.name, y.history))
         {
             let mut views = self.state.list_views(table);
             views.retain(|view| is_used_by_view(view, index, &old.name));
@@ -184,6 +187,66 @@ impl Executor {
                 } else if new.history.is_dropped {
                     self.drop_view(owner, table, &view.name)?;
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// The sums of a view are divided by their bounds, so one that reads a widened column has a new layout. That
+    /// of an index stays.
+    fn replace_widened_views(
+        &mut self,
+        table: TableId,
+        old: &TableSchema,
+        new: &TableSchema,
+    ) -> Result<(), Rejection> {
+        let widened = (old.iter_columns().zip(new.columns()))
+            .filter(|((_, x), y)| !x.has_dictionary() && x.integer_range() != y.integer_range());
+        let widened = BTreeSet::from_iter(widened.map(|((index, _), _)| index));
+        if widened.is_empty() {
+            return Ok(());
+        }
+        let bounds = TableBounds::new(new, |_| MAX_DICTIONARY_VALUES, None);
+        let mut automatic_ids = BTreeSet::new();
+        for view in self.state.list_views(table) {
+            let (definition, plan) = (&view.definition, &view.definition.plan);
+            let mut columns = (plan.iter_expressions().flat_map(Expr::list_columns))
+                .chain(definition.list_seed_columns(new));
+            match definition.kind {
+                _ if !columns.any(|x| widened.contains(&x)) => {}
+                ViewKind::Index => {}
+                ViewKind::Automatic => _ = automatic_ids.insert(view.id),
+                ViewKind::Materialized => {
+                    plan.validate(&bounds).map_err(|error| {
+                        reject_input(format!(
+                            "the materialized view {:?} cannot have the new type: {error}; drop that view first",
+                            view.name
+                        ))
+                    })?;
+                    self.replace_view(table, &view, definition.clone())?
+                }
+            }
+        }
+        self.drop_automatic_views(table, |id| automatic_ids.contains(&id))
+    }
+
+    /// Fails if a dictionary has a value that a new CHECK list lacks.
+    fn check_dictionaries(
+        &self,
+        table: TableId,
+        old: &TableSchema,
+        new: &TableSchema,
+    ) -> Result<(), Rejection> {
+        for (index, dictionary) in self.state.get_content(table)?.dictionaries.iter() {
+            if let Some((old, new)) = old.get_column(*index).zip(new.get_column(*index))
+                && old.allowed_values != new.allowed_values
+                && new.allowed_values.is_some()
+                && let Some(value) = dictionary.iter_values().find(|x| !new.is_listed_value(x))
+            {
+                return Err(reject_input(format!(
+                    "the CHECK list lacks {value:?}, which is in the dictionary of column {:?}",
+                    new.name
+                )));
             }
         }
         Ok(())

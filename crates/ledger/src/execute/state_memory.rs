@@ -47,6 +47,7 @@ const FUNDED_KEY_PERCENT: u64 = 30;
 /// A leaf and a branch of the state tree.
 const ENTRY_BYTES: usize = 768;
 const COLUMN_BYTES: usize = 192;
+const LISTED_VALUE_BYTES: usize = 96;
 /// The layout of a vector, which only a table with rows needs.
 const VECTOR_LAYOUT_BYTES: usize = 96;
 /// A commitment, and its digests in a leaf and a branch of the manifest.
@@ -359,7 +360,12 @@ impl State {
             true => content.numbered_segments.len() + content.unnumbered_segments.len() + 3,
             false => 0,
         };
+        let lists = (definition.schema.columns().iter())
+            .filter_map(|x| Some((x.allowed_values.as_ref()?, x)));
+        let list_sizes =
+            lists.map(|(values, x)| values.len() * LISTED_VALUE_BYTES + x.count_list_bytes());
         let byte_count = column_count * COLUMN_BYTES
+            + list_sizes.sum::<usize>()
             + set_count * self.membership().candidate_count() * size_of::<NodeId>()
             + unit_count.min(1) * vector_count * VECTOR_LAYOUT_BYTES
             + unit_count * (UNIT_BYTES + vector_count * UNIT_VECTOR_BYTES)

@@ -166,6 +166,7 @@ impl Executor {
                 let table = self.create_indexed_table(signer, name, schema, true, replication)?;
                 self.enable_mutations(table)
             }
+            Operation::RenameTable { table, ref name } => self.rename_table(signer, table, name),
             Operation::DropTable { table } => self.drop_table(signer, table),
             Operation::PurgeTable { table } => self.purge_table(signer, table),
             Operation::SoftDropTable { table } => self.soft_drop_table(signer, table),

@@ -83,6 +83,8 @@ impl<'a> PlanChecker<'a> {
             data_type: DataType::BigInt,
             is_nullable: true,
             role: Role::Identifier,
+            initial_range: None,
+            allowed_values: None,
             check_range: None,
             derivation: None,
             history: tallyhouse_schema::ColumnHistory {

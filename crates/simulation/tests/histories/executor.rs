@@ -159,6 +159,16 @@ impl Simulation {
                 format!("ALTER TABLE calls RENAME {} TO {name}", names[column])
             }
             Operation::DropColumn(column) => format!("ALTER TABLE calls DROP {}", names[column]),
+            Operation::WidenColumns => {
+                "ALTER TABLE calls ALTER id TYPE BIGINT, ALTER amount TYPE DECIMAL(20)".into()
+            }
+            Operation::RenameTable => {
+                return Box::pin(async move {
+                    let sql = "ALTER TABLE calls RENAME TO moves".into();
+                    execute_sql(client.clone(), sql, timeout).await?;
+                    execute_sql(client, "ALTER TABLE moves RENAME TO calls".into(), timeout).await
+                });
+            }
             Operation::AddNoise => "ALTER TABLE calls SET (noise = true)".into(),
             Operation::Vacuum => "VACUUM calls".into(),
             Operation::Grant(buyer, grant) => {

@@ -30,6 +30,7 @@ const WEIGHTED_DRAWS: &[(u32, Draw)] = &[
     (4, Generator::draw_column_change),
     (2, |_| Some((OWNER, Operation::Vacuum))),
     (2, Generator::draw_noise_addition),
+    (1, |_| Some((OWNER, Operation::RenameTable))),
     (2, Generator::draw_grant),
     (6, Generator::draw_purchase),
     (2, Generator::draw_node_restart),
@@ -282,7 +283,8 @@ impl Generator {
 
     fn draw_column_change(&mut self) -> Option<(User, Operation)> {
         let column = self.columns.keys().copied().choose(&mut self.rng);
-        match (self.rng.random_range(0..3), column) {
+        match (self.rng.random_range(0..4), column) {
+            (3, _) => Some((OWNER, Operation::WidenColumns)),
             (0, Some(column)) => {
                 let name = format!("c{}", self.allocate_number());
                 self.columns.insert(column, name.clone());

@@ -53,6 +53,10 @@ pub enum Operation {
     AddColumn(ColumnId, String),
     RenameColumn(ColumnId, String),
     DropColumn(ColumnId),
+    /// Gives `id` and `amount` a wider type.
+    WidenColumns,
+    /// Renames the table, and then gives it its name again.
+    RenameTable,
     /// Starts the migration to row noise, which the next complete `VACUUM` awaits.
     AddNoise,
     Vacuum,

@@ -174,6 +174,13 @@ impl<'a> Binder<'a> {
         name.namespace = name
             .namespace
             .or(self.current_view.and_then(|view| view.namespace));
+        let (view, qualifier) = (
+            self.current_view.and_then(|name| self.views?.get(name)),
+            self.qualify_table(&name),
+        );
+        if let Some(table_name) = view.and_then(|view| view.table_name.as_ref()) {
+            name.name.clone_from(table_name);
+        }
         if let Some((name, view)) = self.views.and_then(|views| views.get_key_value(&name)) {
             return self.bind_view(name, &view.syntax);
         }
@@ -193,7 +200,6 @@ impl<'a> Binder<'a> {
                 "permission denied for table {name}; the owner would have to grant SELECT or AGGREGATE"
             );
         }
-        let view = self.current_view.and_then(|name| self.views?.get(name));
         let schema = view.and_then(|view| view.schema.as_ref());
         let (mut ids, mut columns) = self.define_columns(schema.unwrap_or(&table.schema));
         ids.resize_with(table.schema.columns().len(), || self.allocator.allocate());
@@ -202,7 +208,7 @@ impl<'a> Binder<'a> {
         }
         columns
             .iter_mut()
-            .for_each(|column| column.table = Some(self.qualify_table(&name)));
+            .for_each(|column| column.table = Some(qualifier.clone()));
         Ok(Table {
             relation: Relation::new(
                 Node::Scan(Scan {

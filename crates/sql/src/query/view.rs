@@ -9,7 +9,7 @@ use tallyhouse_schema::{ColumnIndex, TableSchema};
 
 use super::{AssumedResult, Binding, Execution};
 use crate::{
-    Access, Catalog, Datum, Query, SqlError, SqlState, TableInfo, TableName,
+    Access, Catalog, Datum, NamedView, Query, SqlError, SqlState, TableInfo, TableName,
     bind::{Tables, View, Views},
     error::bail,
     explain,
@@ -142,7 +142,10 @@ fn list_plan_columns(plan: &QueryPlan) -> BTreeSet<ColumnIndex> {
 pub(super) async fn parse_view<C: Catalog>(
     catalog: &C,
     name: &TableName,
-    definition: &ViewDefinition,
+    NamedView {
+        definition,
+        table_name: current_name,
+    }: &NamedView,
 ) -> Result<View, C::Error> {
     let error = SqlState::InvalidDefinition.with_message(format!(
         "the materialized view {name} cannot be read by name: a release before 0.3.0 stored its text, and may have changed its quotes or signs; its owner must drop it and create it again"
@@ -156,6 +159,7 @@ pub(super) async fn parse_view<C: Catalog>(
     let mut view = View {
         syntax: query.syntax.clone(),
         schema: None,
+        table_name: current_name.clone(),
     };
     let namespace = catalog.normalize_name(name).namespace;
     let Ok(Binding::Missing(table_name)) =
@@ -168,7 +172,7 @@ pub(super) async fn parse_view<C: Catalog>(
     };
     let qualified = TableName {
         namespace: table_name.namespace.or(name.namespace),
-        ..table_name.clone()
+        name: current_name.as_ref().unwrap_or(&table_name.name).clone(),
     };
     let mut table = ViewTable {
         name: table_name,
@@ -209,7 +213,9 @@ pub(super) async fn parse_view<C: Catalog>(
                 "the text of the materialized view {name} does not identify its stored columns after ALTER TABLE; its owner must drop it and create it again"
             )).into());
         };
-        view.schema = Some(schema.clone());
+        let widened = schema.apply_types(&table.info.schema);
+        view.schema =
+            Some(widened.map_err(|x| SqlState::InvalidDefinition.with_message(x.to_string()))?);
         table.info.schema = schema;
     }
     if alternatives.is_empty() {

@@ -15,6 +15,7 @@ pub fn check_column_value(column: &Column, value: &Value) -> Result<()> {
             }
             Value::Integer(_) => SqlState::OutOfRange,
             Value::Text(text) if text.contains('\0') => SqlState::InvalidCharacter,
+            Value::Text(_) if !column.is_listed_value(value) => SqlState::CheckViolation,
             Value::Text(_) => SqlState::TextTooLong,
         };
         state.with_message(format!("column {:?}: {reason}", column.name))

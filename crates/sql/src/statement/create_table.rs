@@ -1,12 +1,14 @@
 //! `CREATE TABLE`.
 
+use std::collections::BTreeSet;
+
 use sqlparser::{
     ast::{self, BinaryOperator, ColumnDef, ColumnOption, Expr, TableConstraint},
     keywords::Keyword,
     parser::Parser,
     tokenizer::Token,
 };
-use tallyhouse_schema::{Column, ColumnChange, ColumnIndex, DataType, Role, TableSchema};
+use tallyhouse_schema::{Column, ColumnChange, ColumnIndex, DataType, Role, TableSchema, Value};
 
 use super::{
     MutationStatement, ReplicationOptions,
@@ -16,7 +18,7 @@ use super::{
     ownership::LifetimeOptions,
 };
 use crate::{
-    SqlState, SqlType, TableInfo,
+    Datum, SqlState, SqlType, TableInfo,
     bind::bind_type,
     error::{Result, bail},
 };
@@ -109,7 +111,7 @@ fn convert_columns(
             }
             _ => bail!(
                 Unsupported,
-                "the constraint {constraint} is not supported; only PRIMARY KEY, NOT NULL and CHECK ranges are"
+                "the constraint {constraint} is not supported; only PRIMARY KEY, NOT NULL and CHECK ranges and lists are"
             ),
         }
     }
@@ -155,7 +157,7 @@ fn check_no_dropped_option(parser: &Parser, start: usize, column_depth: i32) -> 
         {
             bail!(
                 Unsupported,
-                "{word} is not supported in a column; only PRIMARY KEY, NOT NULL and CHECK ranges are"
+                "{word} is not supported in a column; only PRIMARY KEY, NOT NULL and CHECK ranges and lists are"
             );
         }
         match token {
@@ -186,14 +188,14 @@ fn convert_column<'a>(definition: &'a ColumnDef, checks: &mut Vec<&'a Expr>) -> 
             ColumnOption::Check(check) if check.enforced != Some(false) => checks.push(&check.expr),
             other => bail!(
                 Unsupported,
-                "column {name:?}: {other} is not supported; only PRIMARY KEY, NOT NULL and CHECK ranges are"
+                "column {name:?}: {other} is not supported; only PRIMARY KEY, NOT NULL and CHECK ranges and lists are"
             ),
         }
     }
     Ok(column)
 }
 
-fn convert_type(name: &str, syntax: &ast::DataType) -> Result<DataType> {
+pub(super) fn convert_type(name: &str, syntax: &ast::DataType) -> Result<DataType> {
     let target = bind_type(syntax)?;
     Ok(match target.sql_type {
         SqlType::Boolean => DataType::Boolean,
@@ -225,8 +227,8 @@ fn convert_type(name: &str, syntax: &ast::DataType) -> Result<DataType> {
     })
 }
 
-/// Narrows the ranges of `columns` by a conjunction of comparisons with numbers.
-fn apply_check(check: &Expr, columns: &mut [Column]) -> Result<()> {
+/// Narrows the values of `columns` by a conjunction of lists and of comparisons with numbers.
+pub(super) fn apply_check(check: &Expr, columns: &mut [Column]) -> Result<()> {
     match check {
         Expr::Nested(inner) => apply_check(inner, columns),
         Expr::BinaryOp {
@@ -247,9 +249,14 @@ fn apply_check(check: &Expr, columns: &mut [Column]) -> Result<()> {
             apply_bound(expr, &BinaryOperator::LtEq, high, columns)
         }
         Expr::BinaryOp { left, op, right } => apply_bound(left, op, right, columns),
+        Expr::InList {
+            expr,
+            list,
+            negated: false,
+        } => apply_list(find_check_operand(expr, columns)?, list),
         _ => bail!(
             Unsupported,
-            "CHECK ({check}) is not supported; expected CHECK (column BETWEEN low AND high)"
+            "CHECK ({check}) is not supported; expected CHECK (column BETWEEN low AND high) or CHECK (column IN (value, ...))"
         ),
     }
 }
@@ -261,7 +268,47 @@ fn find_operand<'a>(operand: &Expr, columns: &'a mut [Column]) -> Option<&'a mut
     };
     columns
         .iter_mut()
-        .find(|column| column.name == normalize_identifier(name))
+        .find(|column| column.is_visible() && column.name == normalize_identifier(name))
+}
+
+fn find_check_operand<'a>(operand: &Expr, columns: &'a mut [Column]) -> Result<&'a mut Column> {
+    find_operand(operand, columns).ok_or_else(|| {
+        let message = format!("the operand {operand} of a CHECK constraint is not a column");
+        SqlState::UndefinedColumn.with_message(message)
+    })
+}
+
+fn apply_list(column: &mut Column, list: &[Expr]) -> Result<()> {
+    let data_type = column.data_type;
+    let convert_item = |item: &Expr| {
+        let text = match item {
+            Expr::Value(literal) => literal.value.clone().into_string(),
+            Expr::TypedString(typed) => typed.value.clone().into_string(),
+            _ => None,
+        };
+        let value = match (data_type, text) {
+            (DataType::Varchar { .. }, text) => text.map(Value::Text),
+            (_, Some(text)) if !data_type.is_numeric() => {
+                Datum::from(text).to_value(data_type).ok()
+            }
+            (DataType::Boolean, None) => Datum::from(item.to_string()).to_value(data_type).ok(),
+            _ => (convert_number(item, data_type).filter(|_| data_type.is_numeric()))
+                .map(Value::Integer),
+        };
+        value.ok_or_else(|| {
+            SqlState::Unsupported.with_message(format!(
+                "{item} in the CHECK list of column {:?} is not a constant of the type {data_type}",
+                column.name
+            ))
+        })
+    };
+    let mut values = list
+        .iter()
+        .map(convert_item)
+        .collect::<Result<BTreeSet<_>>>()?;
+    values.retain(|value| column.is_listed_value(value));
+    column.allowed_values = Some(values.into());
+    Ok(())
 }
 
 fn apply_bound(
@@ -270,12 +317,7 @@ fn apply_bound(
     bound: &Expr,
     columns: &mut [Column],
 ) -> Result<()> {
-    let Some(column) = find_operand(operand, columns) else {
-        bail!(
-            UndefinedColumn,
-            "the operand {operand} of a CHECK constraint is not a column"
-        );
-    };
+    let column = find_check_operand(operand, columns)?;
     let (Some(scaled), Some(range)) = (
         convert_number(bound, column.data_type),
         column

@@ -374,8 +374,12 @@ fn parse_alter_table(parser: &mut Parser) -> Result<Statement> {
     if parse_words(parser, &["owner", "to"]) {
         return parse_new_owner(parser, table);
     }
+    if parser.parse_keywords(&[Keyword::RENAME, Keyword::TO]) {
+        let name = normalize_identifier(&parser.parse_identifier()?);
+        return Ok(Statement::RenameTable { table, name });
+    }
     if !parser.peek_keyword(Keyword::SET) {
-        let changes = ColumnChanges::parse(parser)?;
+        let changes = ColumnChanges::parse(parser, &table.name)?;
         return Ok(Statement::AlterColumns { table, changes });
     }
     let other_names = [

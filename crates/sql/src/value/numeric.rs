@@ -16,10 +16,7 @@ const MOMENT_SCALE: i64 = 700;
 const COMOMENT_SCALE: i64 = 500;
 
 pub fn get_scale(data_type: DataType) -> u32 {
-    match data_type {
-        DataType::Decimal { scale, .. } => scale.into(),
-        _ => 0,
-    }
+    data_type.get_scale().into()
 }
 
 pub fn from_scaled(integer: I256, scale: u32) -> BigDecimal {

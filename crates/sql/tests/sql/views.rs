@@ -126,7 +126,7 @@ impl Catalog for AlteredTable {
 
     async fn get_relation(&self, name: &TableName) -> Result<NamedRelation, SqlError> {
         match name.name.as_str() {
-            "totals" => Ok(NamedRelation::View(self.view.clone().unwrap())),
+            "totals" => Ok(NamedRelation::View(self.view.clone().unwrap().into())),
             _ => self.get_table(name).await.map(NamedRelation::Table),
         }
     }
