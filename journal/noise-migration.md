@@ -18,7 +18,7 @@ A unit or batch lacks `y` exactly if it has fewer vectors than the schema had af
 
 ### Invariants
 
-1. **A row has one draw that a buyer can see.** Stored vectors are only copied. A revision keeps its row's seed, unless the row has none and the table is pending. A cancelled job's draws were never saved.
+1. **A row has one draw that a buyer can see.** Stored vectors are only copied. A revision keeps its row's seed, unless the row has none, which only a pending table's rows can. A cancelled job's draws were never saved.
 2. **After the switch, each retraction has its row's `y`.** A row that is retracted during the first pass can get `y` afterwards, while its retraction has 0. So the switch needs a table without retractions, or a second pass that started after the last row had `y`.
 3. **No grant becomes exact, and no buyer gains a second unlimited dimension.**
 
@@ -46,6 +46,8 @@ They were compared by argument.
 | When views change | At the switch | At the start too, which derives them twice. Successors beside the old views would close the gap after the switch, but need names, quotas and a rule for a view that never completes |
 
 Writers trim the trailing zero vectors of added columns. A single row whose `y` is 0 then looked like one without `y`, and a second draw would have biased small values. Writers now keep these vectors.
+
+An independent tester (a model) delayed an `UPDATE` of a row without a seed until after the switch. Replicas then called it invalid for its new seed, before they found its segment replaced, which its writer would have resolved by itself. A seed of 0 now always means none, and no batch may store it.
 
 ## What remains
 

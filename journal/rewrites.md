@@ -32,7 +32,7 @@ The ledger plans; nodes only execute. So there is no leader, no lock and no agre
 | Pass without a job | The same | The next **job**, or idle if none is left |
 | Job of epoch `e` | Its `Rewrite` record; or a unit of an input expires, or the schema changes | No job, and epoch `e + 1` |
 
-A job has up to 16 retraction segments that start at the least partition, and all closed segments of that partition. Appended retractions are unsorted, and come first, in jobs without rows. After `DROP COLUMN`, a job for each partition follows, which replaces all its segments.
+A job has up to 16 retraction segments that start at the least partition, and all closed segments of that partition. Appended retractions are unsorted, and come first, in jobs without rows. After `DROP COLUMN`, jobs follow that replace every other segment that was closed when the pass started.
 
 The signers are the active nodes in the current replica set of the job's first input. `f + 2` start at once, and one more after each timeout. Each downloads the inputs, computes the outputs, syncs them, signs, and asks the others for their signatures. Outputs go to two lanes without candidates, `Rewritten` and `RewrittenRetractions`, and stay on that replica set.
 
@@ -92,6 +92,10 @@ Before it signs, a node derives the outputs' materialized views, and the indexes
 
 `VACUUM` took 12 s and 26 CPU-seconds. Four writers also ran 1,043 random statements on two tables beside 221 consecutive `VACUUM`s. None failed, and all rows equalled a model's.
 
+### Writers during a pass
+
+A scattered batch names most partitions, so any record during its attempt voids it. Upserts of 500 among 200,000 keys took about 2 s, and once 13 s during a pass of 15 s (segments of 1,024 rows). A writer that has lost twice already took a lease against other upserts, for twice its attempt's time. That now also pauses the current job's record, for at most 30 s, while its signers go on computing. In three passes of 21, 15 and 12 s, the slowest upserts took 5.9, 6.0 and 4.3 s: three attempts. The earlier figure is from another day's build, and was not repeated beside these.
+
 ## Wrong guesses
 
 - "No stored row count ever falls without a retention" was assumed by the check of a buyer's claim, which then refused honest ones. Such code now adds `dropped_row_count`.
@@ -101,9 +105,8 @@ Before it signs, a node derives the outputs' materialized views, and the indexes
 
 ## Not built
 
-- A guarantee of progress for a batch that takes longer than a job. With the incremental key index, upserts of 500 scattered keys took at most 2.8 s during one pass of 13 s, but one took 13 s during another of 15 s (200,000 keys, segments of 1,024 rows). The cause of that one was not isolated. Jobs could yield to a writer's lease.
 - Concurrent jobs of one table. Those of different partitions conflict only in one retraction segment.
 - Signers that check another's commitments instead of computing their own.
 - Merging partitions that have shrunk. Each keeps up to 31 blocks and pages, without generations.
-- Tables whose record could exceed a block, from about 340 vectors on. Their pass is abandoned, and `VACUUM` says so.
+- Dropping the retractions of a large table whose record could exceed a block, from about 390 vectors on: a retraction must meet all rows of its partition. Such a pass is abandoned, and `VACUUM` and `status` say so. A job without retractions takes only the segments that fit, so erasing a column or adding noise works up to about 1,100 vectors. Beyond that, outputs would have to be staged over several blocks.
 - An audit. A rewrite has the trust of an append.

@@ -17,7 +17,15 @@ They were compared by argument, and only the last was built.
 
 Circuits already take a digit's bounds from the schema, and identifiers and days have wide digits. The perturbed column widens in the same way, and its grid depends on no type, so every stored value stays and a row that is written again gets the same.
 
-The price is in comparisons, which have to split the wide digit for each row.
+The expected price was in comparisons, which would split the wide digit for each row. Only buckets showed one. These are the nodes' CPU times in ms for scans of 500,000 equal log-normal values on four nodes, in three alternating runs of a development build on an overloaded machine. The values fit the first type.
+
+| | `INTEGER` | `BIGINT` | `INTEGER`, widened to `BIGINT` |
+|---|---|---|---|
+| `avg` by 40 firms | 60, 62, 61 | 54, 69, 47 | 56, 61, 59 |
+| Count above a threshold | 131, 347, 108 | 140, 128, 135 | 123, 121, 107 |
+| `max` | 99, 79, 101 | 90, 85, 83 | 94, 81, 96 |
+| 90th percentile | 124, 103, 147 | 127, 127, 135 | 102, 138, 126 |
+| `GROUP BY x / 1000` | 361, 129, 129 | 426, 422, 457 | **828, 894, 786** |
 
 An index is a permutation of vectors, so it stays. A materialized view divides its sums by their bounds, so it gets a new id, and its text is read with the new type.
 

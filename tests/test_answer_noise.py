@@ -138,6 +138,7 @@ def test_a_table_gets_row_noise_under_a_stream(network: Network) -> None:
             options = "noise = true, noise_thresholds = 'dwell < 60'"
             notice = owner.run_sql(f"ALTER TABLE moves SET ({options})").stderr
             assert "unlimited dimension is port" in notice and "second unlimited" in notice
+            assert "no longer sum a duration" in notice
             # It has answer noise or row noise, and is never exact.
             assert not buyer.query_json("SELECT sum(weight) FROM moves")["is_exact"]
             owner.run_sql("VACUUM moves")

@@ -29,6 +29,7 @@ use tallyhouse_sql::{
 use tallyhouse_views::ViewLayout;
 use tallyhouse_writer::{OnConflict, describe_expired_rows};
 use tokio::time::Instant;
+pub use vacuum::describe_compaction;
 
 use crate::{
     Client,

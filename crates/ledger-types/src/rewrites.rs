@@ -4,7 +4,7 @@
 //! A *pass* removes all retractions that a table had at its start, with the rows that they name. The ledger
 //! divides it into *jobs*, one at a time, and a [`Rewrite`] record finishes each.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{Digest, Geometry, Level, Signable};
@@ -17,6 +17,8 @@ use crate::{LaneId, ROW_INDEX_BITS, RowId, SegmentId, TableId, Unit};
 pub const ERASURE_DELAY_MS: u64 = 7 * crate::MILLISECONDS_PER_DAY - crate::CHECKPOINT_LIFETIME_MS;
 /// The time from when a table's retractions reach a quarter of its live rows to the start of a pass.
 pub const COMPACTION_DELAY_MS: u64 = 60_000;
+/// The limit on the time for which writers can delay one job.
+pub const MAX_REWRITE_PAUSE_MS: u64 = 30_000;
 /// The limit on the retraction segments of one job.
 pub const MAX_JOB_RETRACTION_SEGMENTS: usize = 16;
 /// A partition has the rows of `2^PARTITION_SEGMENT_BITS` appended segments.
@@ -37,6 +39,8 @@ pub struct RewriteHistory {
     pub completed_height: u64,
     /// The last pass that has ended early, because the record of its next job could have exceeded a block.
     pub abandoned_height: u64,
+    /// The time of the last [`Rewrite`] record, or of the start of a later pass.
+    pub progress_at_ms: u64,
     /// The number of [`Rewrite`] records.
     pub rewrite_count: u64,
     /// The rows and retractions that rewrites have removed while the table had no retention.
@@ -69,14 +73,15 @@ pub struct RewriteQueue {
     /// A job of `pass`.
     pub job: Option<Arc<RewriteJob>>,
     pub next_scope: Option<RewriteScope>,
+    /// The times in ms at which no record finishes `job`, because a writer needs its rows to stay.
+    pub pause_ms: Option<Range<u64>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RewritePass {
-    /// For each retraction lane, the index of its first segment that the pass leaves.
-    pub retraction_ends: BTreeMap<LaneId, u64>,
-    /// For [`RewriteScope::AllSegments`], the least partition that has yet to be replaced.
-    pub next_partition: Option<Partition>,
+    pub scope: RewriteScope,
+    /// For each lane of `scope`, the index of its open segment at the start. The pass replaces all earlier ones.
+    pub lane_ends: BTreeMap<LaneId, u64>,
     /// Whether the table's noise was pending at its start, and all rows had their perturbed values. Then it drops
     /// the last retractions that lack them.
     pub completes_noise: bool,
@@ -90,7 +95,7 @@ pub struct RewriteJob {
     pub epoch: u64,
     /// The partition of `rows`. A job without one only sorts `retractions`.
     pub partition: Option<Partition>,
-    /// Closed segments of `partition`: all of them, unless the job only adds perturbed values.
+    /// Closed segments of `partition`: all of them if there are `retractions`.
     pub rows: Vec<RewriteInput>,
     /// They name no row of a lower partition. A job without any replaces all of `rows`.
     pub retractions: Vec<RewriteInput>,
@@ -157,6 +162,17 @@ impl Partition {
             false => offset_bits,
         };
         Self(id.0 >> offset_bits << offset_bits & !(segment_mask << segment_shift))
+    }
+}
+
+impl RewriteHistory {
+    pub fn is_pass_running(&self) -> bool {
+        self.started_height > self.completed_height.max(self.abandoned_height)
+    }
+
+    /// Returns whether the last pass that has ended was abandoned.
+    pub fn is_abandoned(&self) -> bool {
+        self.abandoned_height > self.completed_height
     }
 }
 

@@ -128,10 +128,13 @@ pub fn fill_hidden_columns(schema: &TableSchema, rows: &mut EncodedRows, seeds: 
     }
 }
 
-/// Returns whether a row with the stored `seed` has yet to get its noise, so that its revision needs a new seed.
-/// No plan has read a perturbed value of such a table.
+/// Returns whether a row with the stored `seed` is from before its table had noise, so that its revision needs a
+/// new seed. No segment has such a row once plans read the perturbed values.
 pub fn is_seed_missing(schema: &TableSchema, seed: RowSeed) -> bool {
-    seed == 0 && schema.is_noise_pending()
+    seed == 0
+        && schema
+            .stored_noise()
+            .is_some_and(|x| x.migrated_column_count > 0)
 }
 
 /// Returns the stored seed of each of `rows`, if the table stores seeds.

@@ -37,9 +37,11 @@ pub fn unpack_new_rows(
         fill_hidden_columns(schema, &mut rows, &keep_seeds(seeds));
         return Ok(rows);
     }
-    if !replaced_seeds.is_empty()
-        && read_seeds(schema, &rows).is_some_and(|seeds| keep_seeds(seeds.clone()) != seeds)
-    {
+    let seeds = read_seeds(schema, &rows).unwrap_or_default();
+    if seeds.iter().any(|seed| is_seed_missing(schema, *seed)) {
+        return Err("a row has no seed for its noise".into());
+    }
+    if keep_seeds(seeds.clone()) != seeds {
         return Err("an update changes the seed of a row's noise".into());
     }
     check_perturbed_rows(schema, &rows).map(|()| rows)
@@ -80,8 +82,10 @@ mod tests {
         replaced_seeds: &[RowSeed],
     ) -> Result<EncodedRows, String> {
         let rows = RowBatch::from_rows(1, vec![vec![Value::Integer(value)]; 2]);
+        // A vector of zeros would be omitted.
+        let second_seed = seed.max(1);
         let (rows, dictionaries) = (
-            perturb_rows(writer_schema, rows, &[seed; 2]).unwrap(),
+            perturb_rows(writer_schema, rows, &[seed, second_seed]).unwrap(),
             Dictionaries::new(),
         );
         let bytes = pack_table_rows(
@@ -123,7 +127,9 @@ mod tests {
         assert_ne!(write_seeds(earlier, pending, 1, 0).unwrap()[0], 0);
         assert_eq!(write_seeds(pending, pending, 1, 0), Some(vec![5; 2]));
         assert_eq!(write_seeds(pending, pending, 1, 7), None);
-        assert_eq!(write_seeds(pending, switched, 1, 0), None);
+        // A batch that is delayed until the switch must be refused for its segments, which its writer can resolve.
+        assert!(write_seeds(pending, switched, 1, 0).is_some());
+        assert!(write_rows((switched, 1_000, 0), switched, 1, &[]).is_err());
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! Lets a write that keeps losing races against upserts pause them. See
+//! Lets a write that keeps losing races against upserts or rewrites pause them. See
 //! `journal/bugs/upsert-stream-starves-upsert.md`.
 //!
 //! A lease is a source mark, and only advisory: no guarantee depends on it.
@@ -158,7 +158,10 @@ impl LeaseHolder {
                 position,
             }),
         };
-        let (header, result) = client.commit_transaction(vec![operation], deadline).await?;
+        let (mut operations, table) = (vec![operation], self.table);
+        let until_ms = u64::try_from(expires_at_ms).ok().filter(|x| *x > 0);
+        operations.extend(until_ms.map(|until_ms| Operation::PauseRewrite { table, until_ms }));
+        let (header, result) = client.commit_transaction(operations, deadline).await?;
         self.position = result.ok().map(|()| position);
         Ok(header.height)
     }

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::ensure;
 use futures::future::join_all;
-use tallyhouse_client::{Client, Profile, describe_noise_migration};
+use tallyhouse_client::{Client, Profile, describe_compaction, describe_noise_migration};
 use tallyhouse_deploy::query_statuses;
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
@@ -139,9 +139,13 @@ async fn describe_tables(profile: &Profile) -> Vec<String> {
     let tables = client
         .list_tables((Instant::now() + STATUS_TIMEOUT).into())
         .await;
-    (tables.iter().flatten())
-        .filter_map(|table| describe_noise_migration(table, table.head.noise_key.is_some()))
-        .collect()
+    let descriptions = tables.iter().flatten().flat_map(|table| {
+        [
+            describe_noise_migration(table, table.head.noise_key.is_some()),
+            describe_compaction(table, Clock::default().now_ms()),
+        ]
+    });
+    descriptions.flatten().collect()
 }
 
 impl Arguments {

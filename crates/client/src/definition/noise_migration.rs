@@ -6,6 +6,7 @@ use tallyhouse_answer::Response;
 use tallyhouse_client_types::ClientError;
 use tallyhouse_connection::StatementScope;
 use tallyhouse_ledger_types::{Grant, Operation, StateQuery, StateReader, Table};
+use tallyhouse_plan::{AggregatePolicy, DimensionAllowance, format_column_sets};
 use tallyhouse_schema::{NoiseMode, TableSchema};
 use tallyhouse_sql::{
     NoiseOptions, TableName, advise_row_noise, describe_row_noise, list_noise_warnings,
@@ -26,9 +27,7 @@ pub fn describe_noise_migration(table: &Table, has_noisy_grant: bool) -> Option<
         return (has_answer_noise && has_noisy_grant).then(|| advise_row_noise(name));
     };
     let progress = match row_count {
-        _ if rewrites.abandoned_height > rewrites.completed_height => {
-            "it has too many columns to be rewritten".into()
-        }
+        _ if rewrites.is_abandoned() => "it has too many columns to be rewritten".into(),
         0 => "nodes are dropping the rows that were deleted meanwhile".into(),
         _ => format!(
             "{row_count} of its {} stored rows have yet to be rewritten",
@@ -40,21 +39,40 @@ pub fn describe_noise_migration(table: &Table, has_noisy_grant: bool) -> Option<
     ))
 }
 
-/// Returns what `grants` will mean once a table with the `pending` schema has switched.
-fn describe_switch(pending: &TableSchema, grants: &[Grant]) -> Option<String> {
+/// Returns what a grant with noise and `policy`, which has `allowance`, loses when its table's schema changes from
+/// `pending` to `schema`, and what it exposes then.
+fn list_switch_warnings(
+    (policy, allowance): &(AggregatePolicy, DimensionAllowance),
+    pending: &TableSchema,
+    schema: &TableSchema,
+) -> Vec<String> {
+    let (mut policy, mut warnings) = (policy.clone(), Vec::new());
+    if policy.loses_time_columns(pending, schema) {
+        policy.extensions.allows_all_time_columns = false;
+        warnings.push(format!("it loses {TIME_COLUMNS_OPTION}"));
+    }
+    let lost_claims = &allowance.unlimited - &policy.list_unlimited_dimensions(schema);
+    if !lost_claims.is_empty() {
+        let names = format_column_sets([&lost_claims], schema);
+        warnings.push(format!("it loses its claim to unlimited use of {names}"));
+    }
+    if !(policy.expressions.iter()).all(|x| x.has_estimated_sum(schema)) {
+        warnings.push("it can no longer sum a duration, or a listed expression that is no polynomial of degree 2".into());
+    }
+    [warnings, list_noise_warnings(&policy, schema)].concat()
+}
+
+/// Returns what the `grants` with noise will mean once a table with the `pending` schema has switched.
+fn describe_switch(
+    pending: &TableSchema,
+    grants: &[(AggregatePolicy, DimensionAllowance)],
+) -> Option<String> {
     let schema = pending.finish_noise_migration()?;
-    let list_warnings = |grant: &Grant| match grant {
-        Grant::Aggregate(terms) if terms.policy.suppression.is_perturbed => {
-            let (mut policy, mut warnings) = (terms.policy.clone(), Vec::new());
-            if policy.loses_time_columns(pending, &schema) {
-                policy.extensions.allows_all_time_columns = false;
-                warnings.push(format!("it loses {TIME_COLUMNS_OPTION}"));
-            }
-            [warnings, list_noise_warnings(&policy, &schema)].concat()
-        }
-        _ => Vec::new(),
-    };
-    let warnings = BTreeSet::from_iter(grants.iter().flat_map(list_warnings));
+    let warnings = BTreeSet::from_iter(
+        grants
+            .iter()
+            .flat_map(|x| list_switch_warnings(x, pending, &schema)),
+    );
     let warnings = (warnings.iter()).map(|x| format!("of an existing grant with noise: {x}"));
     let start = "all grants with noise switch once nodes have rewritten the rows, which DESCRIBE shows and VACUUM awaits; only exact grants keep a dimension that they have claimed";
     let parts = std::iter::once(start.into()).chain(describe_row_noise(&schema));
@@ -79,7 +97,19 @@ impl Client {
                 let schema = definition.schema.apply_change(&change);
                 let queries = vec![StateQuery::Grants(id)];
                 let grants = self.read_current_state(queries, deadline, |state| {
-                    Vec::from_iter(state.list_grants(id).into_iter().map(|(_, grant)| grant))
+                    let select_noisy_grant = |(grantee, grant)| match grant {
+                        Grant::Aggregate(terms) if terms.policy.suppression.is_perturbed => Some((
+                            terms.policy,
+                            state.get_allowance(id, grantee).unwrap_or_default(),
+                        )),
+                        _ => None,
+                    };
+                    Vec::from_iter(
+                        state
+                            .list_grants(id)
+                            .into_iter()
+                            .filter_map(select_noisy_grant),
+                    )
                 });
                 notice = describe_switch(&schema.map_err(ClientError::invalid)?, &grants.await?);
                 let operation = Operation::ChangeColumns {

@@ -1,13 +1,27 @@
-//! `VACUUM`.
+//! `VACUUM`, and the progress of compactions.
 
 use tallyhouse_answer::Response;
 use tallyhouse_client_types::{ClientError, report_unknown_table};
 use tallyhouse_connection::retry_until;
-use tallyhouse_ledger_types::{Operation, StateQuery, StateReader};
+use tallyhouse_ledger_types::{Operation, StateQuery, StateReader, Table};
 use tallyhouse_sql::TableName;
 use tokio::time::Instant;
 
 use crate::Client;
+
+/// Returns the state at `now_ms` of a compaction of `table` that has started and is not complete.
+pub fn describe_compaction(table: &Table, now_ms: u64) -> Option<String> {
+    let (name, rewrites) = (&table.definition.name.name, table.head.rewrites);
+    if rewrites.is_pass_running() {
+        let seconds = now_ms.saturating_sub(rewrites.progress_at_ms) / 1_000;
+        return Some(format!(
+            "table {name:?} is being compacted, and its current rewrite has taken {seconds} s"
+        ));
+    }
+    rewrites.is_abandoned().then(|| {
+        format!("table {name:?} has too many columns to be compacted, so its deleted values are not erased")
+    })
+}
 
 impl Client {
     /// Requests a pass of rewrites, and returns once one that started afterwards is complete, and the table's

@@ -278,6 +278,13 @@ pub enum Operation {
         table: TableId,
         name: String,
     },
+    /// Keeps the table's current rewrite job, if it has one, from moving rows before `until_ms`, and at most for
+    /// [`MAX_REWRITE_PAUSE_MS`](crate::MAX_REWRITE_PAUSE_MS) after the first such request. Needs INSERT.
+    PauseRewrite {
+        #[serde(serialize_with = "Extension::<6>::serialize_variant")]
+        table: TableId,
+        until_ms: u64,
+    },
     /// Starts a pass of rewrites as soon as the table has no other. Owner only.
     Vacuum {
         #[serde(serialize_with = "Extension::<6>::serialize_variant")]

@@ -62,6 +62,7 @@ impl Executor {
         let (rewrite, table) = (&certificate.message, certificate.message.table);
         let job = (self.state.get_rewrite_job(table))
             .filter(|job| job.epoch == rewrite.epoch && self.is_job_current(job))
+            .filter(|_| !self.is_rewrite_paused(table))
             .ok_or(Rejection::NoEffect)?
             .clone();
         let (signers, replicas) = (
@@ -126,8 +127,10 @@ impl Executor {
                 "the rewrite drops {row_count} rows and {retraction_count} retractions, expected equal numbers"
             )));
         }
+        let timestamp_ms = self.timestamp_ms;
         let content = self.edit_content(table)?;
         content.rewrites.rewrite_count += 1;
+        content.rewrites.progress_at_ms = timestamp_ms;
         let Some(retention) = &mut content.retention else {
             content.rewrites.dropped_row_count += row_count + retraction_count;
             return Ok(());

@@ -246,6 +246,9 @@ impl Executor {
             } => self.save_source_mark(signer, table, nonce, link),
             Operation::StartCheckpoint(()) => self.start_checkpoint(signer),
             Operation::AttestCheckpoint { height } => self.attest_checkpoint(signer, height),
+            Operation::PauseRewrite { table, until_ms } => {
+                self.pause_rewrite(signer, table, until_ms)
+            }
             Operation::Vacuum { table } => self.vacuum_table(signer, table),
             Operation::RecordLoad(ref update) => self.record_load(signer, update),
             Operation::FenceWrites { table } => self.fence_writes(signer, table),

@@ -5,10 +5,10 @@ mod model;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyhouse_ledger::testing::*;
 use tallyhouse_ledger_types::*;
-use tallyhouse_schema::{Column, ColumnChange, DataType, Role, TableSchema};
+use tallyhouse_schema::{Column, ColumnChange, DataType, Role};
 
 use self::model::{Model, create_default_model};
-use crate::fixture::{Fixture, SEGMENT_ROWS, STREAM, assert_error};
+use crate::fixture::{SEGMENT_ROWS, STREAM, assert_error};
 
 impl Model {
     fn insert_segments(&mut self, lane: LaneId, segment_count: usize) {
@@ -370,33 +370,85 @@ fn a_deleted_table_leaves_no_job_or_deadline() {
     assert_eq!(model.get_state().list_rewrite_jobs(), []);
 }
 
+/// Returns a table of one partition, whose 16 segments have more commitments than a block.
+fn create_wide_model() -> Model {
+    let (mut model, precision) = (create_default_model(), 38);
+    for index in 0..200 {
+        let data_type = DataType::Decimal {
+            precision,
+            scale: 0,
+        };
+        model.change_column(ColumnChange::Add(Column::new(
+            format!("c{index}"),
+            data_type,
+            Role::Plain,
+        )));
+    }
+    (0..16).for_each(|_| model.insert_segments(STREAM, 1));
+    model
+}
+
+#[test]
+fn a_wide_partition_is_replaced_by_several_jobs_while_its_lane_grows() {
+    let mut model = create_wide_model();
+    model.change_column(ColumnChange::Drop {
+        name: "size".into(),
+    });
+    model.request_vacuum();
+    let mut job_count = 0;
+    while model.run_job().is_some() {
+        model.insert_segments(STREAM, 1);
+        job_count += 1;
+        assert!(job_count <= 8, "the pass follows the lane");
+    }
+    model.check_state();
+    let history = model.fixture.get_head().rewrites;
+    assert!(job_count > 1 && history.completed_height == history.started_height);
+    let mut segments = model.get_state().list_segments(model.fixture.table);
+    assert!(segments.all(|(x, _)| x.lane == LaneId::Rewritten || x.index >= 16));
+}
+
+#[test]
+fn writers_can_delay_a_job_for_a_limited_time() {
+    let mut model = create_default_model();
+    let (job, table) = (model.start_job_with_rows(), model.fixture.table);
+    let (signers, rewrite) = (model.select_signers(&job), model.build_rewrite(&job));
+    let until_ms = u64::MAX;
+    let pause = Operation::PauseRewrite { table, until_ms };
+    assert!(
+        (model
+            .fixture
+            .chain
+            .execute_operation(&derive_user_key(1), pause.clone()))
+        .is_err()
+    );
+    for _ in 0..2 {
+        model.fixture.execute_as_owner(pause.clone()).unwrap();
+        assert_error!(
+            model.commit_rewrite(&signers, rewrite.clone()),
+            Rejection::NoEffect
+        );
+        model.advance_time(MAX_REWRITE_PAUSE_MS / 2);
+    }
+    model.fixture.execute_as_owner(pause).unwrap();
+    model.commit_rewrite(&signers, rewrite).unwrap();
+    let history = model.fixture.get_head().rewrites;
+    assert!(history.is_pass_running());
+    assert_eq!(
+        history.progress_at_ms,
+        model.get_state().header().timestamp_ms
+    );
+    model.run_job().unwrap();
+}
+
 #[test]
 fn a_pass_is_abandoned_if_its_record_could_exceed_a_block() {
-    let mut fixture = Fixture::new();
-    let decimal = DataType::Decimal {
-        precision: 38,
-        scale: 0,
-    };
-    let columns = (0..250).map(|x| Column::new(format!("c{x}"), decimal, Role::Measure));
-    let schema = TableSchema::new(columns.collect()).unwrap();
-    let table = fixture.chain.create_table(&fixture.owner, "wide", schema);
-    fixture.table = table;
-    (0..16).for_each(|_| fixture.append_rows(STREAM, SEGMENT_ROWS));
-    let changes = vec![ColumnChange::Drop { name: "c0".into() }];
-    (fixture.execute_as_owner(Operation::ChangeColumns { table, changes })).unwrap();
-    fixture
-        .execute_as_owner(Operation::Vacuum { table })
-        .unwrap();
-    let history = fixture.get_head().rewrites;
-    assert_eq!(
-        history.abandoned_height,
-        fixture.chain.state.header().height
-    );
-    assert_eq!(
-        (
-            history.completed_height,
-            fixture.chain.state.get_rewrite_job(table)
-        ),
-        (0, None)
-    );
+    let mut model = create_wide_model();
+    model.delete_rows(|row| row.id.0 % 1_024 == 0);
+    model.request_vacuum();
+    model.run_jobs();
+    model.check_state();
+    let history = model.fixture.get_head().rewrites;
+    assert!(history.is_abandoned() && !history.is_pass_running());
+    assert_eq!((history.completed_height, model.get_job()), (0, None));
 }

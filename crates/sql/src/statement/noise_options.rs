@@ -189,8 +189,8 @@ fn convert_table_options(schema: &TableSchema, options: &Options) -> Result<Opti
                     "invalid value {text:?} for the option {RATIO_OPTION}: expected 2, 4 or 8"
                 ),
             };
-            let dimensions =
-                (schema.iter_visible_columns()).filter(|(_, x)| x.role == Role::Dimension);
+            let dimensions = (schema.iter_visible_columns())
+                .filter(|(_, x)| x.role == Role::Dimension && !x.holds_writer);
             let mut dimensions = resolve("dimensions")?
                 .into_iter()
                 .chain(dimensions.map(|x| x.0));

@@ -209,3 +209,39 @@ async fn the_key_index_follows_deletions_before_during_and_after_rewrites() {
     };
     network.run_until(write_after).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lease_keeps_rows_from_moving() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut network, table) = start_keyed_table(directory.path()).await;
+    let (connection, attempt_time) = (&table.connection, Duration::from_secs(5));
+    let delete_row = async {
+        let writer = KeyedWriter::open(connection, &table.name, TIMEOUT)
+            .await
+            .unwrap();
+        let rows = RowBatch::from_rows(2, [1, 2].map(|key| table.build_row(key)));
+        writer.save_rows(rows, OnConflict::Fail).await.unwrap();
+        table
+            .save_rows(table.select_row(1).await, false)
+            .await
+            .unwrap();
+        table.read_table().await.table.id
+    };
+    let id = network.run_until(delete_row).await;
+    network.is_deferring_rewrites = true;
+    (network
+        .ledger
+        .execute_operation(&derive_user_key(0), Operation::Vacuum { table: id }))
+    .unwrap();
+    let mut lease = crate::LeaseHolder::new(id, crate::LeaseScope::OwnKey);
+    let acquisition = lease.acquire(connection, attempt_time, Instant::now() + TIMEOUT);
+    network.run_until(acquisition).await.unwrap();
+    network.is_deferring_rewrites = false;
+    for is_moved in [false, true] {
+        network
+            .run_until(tokio::time::sleep(2 * attempt_time))
+            .await;
+        let head = network.ledger.state.get_table_head(id).unwrap();
+        assert_eq!(head.rewrites.rewrite_count > 0, is_moved);
+    }
+}

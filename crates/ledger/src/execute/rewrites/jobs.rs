@@ -2,7 +2,7 @@
 //!
 //! A job takes the retraction segments that start at the least partition, and all rows of that partition. The
 //! retractions that it leaves are sorted by partition, so later jobs read few that they do not drop. A pass ends
-//! with a job for each partition that has rows without their perturbed values.
+//! with jobs for the other segments of its scope, and for those without their perturbed values.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -100,6 +100,7 @@ impl Executor {
         let (state, geometry) = (&self.state, self.genesis.geometry());
         let partitions = BTreeMap::from_iter(state.list::<SegmentPartitions>(&table));
         let (mut rows, mut retractions) = (Vec::new(), Vec::new());
+        let is_in_pass = |x: SegmentId| pass.lane_ends.get(&x.lane) > Some(&x.index);
         for (segment @ SegmentId { lane, index, .. }, _) in state.list_segments(table) {
             let stored = partitions.get(&(lane, index)).copied();
             if !lane.is_retraction() {
@@ -108,31 +109,24 @@ impl Executor {
                     stored.unwrap_or(Partition::from_row_id(geometry, id)),
                     segment,
                 ));
-            } else if stored.is_some() || pass.retraction_ends.get(&lane) > Some(&index) {
+            } else if stored.is_some() || is_in_pass(segment) {
                 retractions.push((stored, segment));
             }
         }
         rows.sort_unstable();
         retractions.sort_unstable();
-        let find_unvisited = || {
-            let first = pass.next_partition?;
-            (rows.iter()).find(|(x, segment)| *x >= first && state.is_segment_closed(*segment))
-        };
-        let partition = match (retractions.first(), find_unvisited()) {
+        rows.retain(|(_, segment)| state.is_segment_closed(*segment));
+        if retractions.is_empty() {
+            let units = self.list_unperturbed_units(table).into_iter();
+            let unperturbed = BTreeSet::from_iter(units.map(|x| x.id.get_segment(geometry, table)));
+            rows.retain(|(_, x)| is_in_pass(*x) || unperturbed.contains(x));
+        }
+        let partition = match (retractions.first(), rows.first()) {
             (Some((partition, _)), _) => *partition,
             (None, Some((partition, _))) => Some(*partition),
-            (None, None) => {
-                let units = self.list_unperturbed_units(table).into_iter();
-                let segments =
-                    BTreeSet::from_iter(units.map(|x| x.id.get_segment(geometry, table)));
-                rows.retain(|(_, x)| segments.contains(x) && state.is_segment_closed(*x));
-                let Some((partition, _)) = rows.first() else {
-                    return Ok(None);
-                };
-                Some(*partition)
-            }
+            (None, None) => return Ok(None),
         };
-        rows.retain(|(x, segment)| Some(*x) == partition && state.is_segment_closed(*segment));
+        rows.retain(|(x, _)| Some(*x) == partition);
         let mut rows = Vec::from_iter(rows.iter().filter_map(|x| state.describe_input(x.1)));
         // This order keeps the day bounds of the outputs narrow.
         rows.sort_by_cached_key(|input| {
@@ -144,12 +138,11 @@ impl Executor {
         let content = state.get_content(table)?;
         let lane = state.get_lane(table, LaneId::Rewritten)?;
         let cohorts = content.retention.iter().flat_map(|x| &x.cohorts);
-        Ok(Some(RewriteJob {
+        let mut job = RewriteJob {
             table,
             epoch: lane.epoch,
             partition,
-            first_output_index: self
-                .align_output_index(&rows, lane.get_open_segment(geometry).index),
+            first_output_index: lane.get_open_segment(geometry).index,
             rows,
             retractions: retractions.take(MAX_JOB_RETRACTION_SEGMENTS).collect(),
             schema_digest: content.schema_digest,
@@ -157,7 +150,17 @@ impl Executor {
             first_days: (cohorts.filter(|(id, _)| **id != 0))
                 .map(|(id, cohort)| (*id, cohort.first_day))
                 .collect(),
-        }))
+        };
+        // Later jobs take the inputs that a wide table's record has no room for. A retraction needs all rows.
+        while !self.fits_block(&job)? {
+            match (job.retractions.len(), job.rows.len()) {
+                (2.., _) => job.retractions.pop(),
+                (0, 2..) => job.rows.pop(),
+                _ => break,
+            };
+        }
+        job.first_output_index = self.align_output_index(&job.rows, job.first_output_index);
+        Ok(Some(job))
     }
 
     /// Returns the first index from `index` on at which the outputs of a job with `rows` can start or end. Those

@@ -1,10 +1,9 @@
 //! Schedules, starts and ends the passes of rewrites.
 
-use std::sync::Arc;
-
 use tallyhouse_ledger_types::{
-    COMPACTION_DELAY_MS, ERASURE_DELAY_MS, Lane, LaneId, Partition, Rejection, RewriteDeadline,
-    RewriteJob, RewritePass, RewriteQueue, RewriteScope, StateReader, Table, TableId,
+    COMPACTION_DELAY_MS, ERASURE_DELAY_MS, Lane, LaneId, MAX_REWRITE_PAUSE_MS, Privilege,
+    Rejection, RewriteDeadline, RewriteJob, RewritePass, RewriteQueue, RewriteScope, StateReader,
+    Table, TableId,
 };
 use tallyhouse_primitives::{Identity, Level};
 use tallyhouse_schema::TableSchema;
@@ -30,6 +29,28 @@ impl Executor {
         self.check_owner(signer, table)?;
         self.request_pass(table, RewriteScope::Retractions);
         Ok(())
+    }
+
+    pub(in crate::execute) fn pause_rewrite(
+        &mut self,
+        writer: Identity,
+        table: TableId,
+        until_ms: u64,
+    ) -> Result<(), Rejection> {
+        (self.state).check_privilege(table, writer, Privilege::Insert)?;
+        if self.state.get_rewrite_job(table).is_some() {
+            let now_ms = self.timestamp_ms;
+            self.state.update::<RewriteQueues>((), table, |queue| {
+                let pause = queue.pause_ms.get_or_insert(now_ms..now_ms);
+                pause.end = until_ms.clamp(pause.end, pause.start + MAX_REWRITE_PAUSE_MS);
+            });
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_rewrite_paused(&self, table: TableId) -> bool {
+        let queue = self.state.get::<RewriteQueues>(&(), &table);
+        (queue.and_then(|x| x.pause_ms.as_ref())).is_some_and(|x| x.contains(&self.timestamp_ms))
     }
 
     /// Starts a pass of at least `scope` as soon as `table` has no other.
@@ -119,6 +140,7 @@ impl Executor {
             let is_changed = self.changed_tables.contains(&table);
             if let Some(job) = (queue.job).take_if(|x| is_changed && !self.is_job_current(x)) {
                 self.end_job_epoch(&job, 0);
+                queue.pause_ms = None;
                 self.state.put::<RewriteQueues>((), table, queue.clone());
             }
             if queue.job.is_none() && planned_count < MAX_PLANNED_JOBS {
@@ -144,11 +166,7 @@ impl Executor {
                 let history = &mut self.edit_content(table)?.rewrites;
                 history.abandoned_height = history.started_height;
                 // Expiry can make the job smaller.
-                let scope = match pass.next_partition {
-                    Some(_) => RewriteScope::AllSegments,
-                    None => RewriteScope::Retractions,
-                };
-                self.schedule_pass(table, ERASURE_DELAY_MS, scope);
+                self.schedule_pass(table, ERASURE_DELAY_MS, pass.scope);
             }
             None => {
                 let history = &mut self.edit_content(table)?.rewrites;
@@ -174,10 +192,14 @@ impl Executor {
         scope: Option<RewriteScope>,
     ) -> Result<RewritePass, Rejection> {
         let scope = scope.max(self.get_deadline(table).map(|x| x.scope));
+        let scope = scope.unwrap_or(RewriteScope::Retractions);
         self.remove_deadline(table);
-        let height = self.height;
+        let (height, timestamp_ms) = (self.height, self.timestamp_ms);
         let content = self.edit_content(table)?;
-        content.rewrites.started_height = height;
+        (
+            content.rewrites.started_height,
+            content.rewrites.progress_at_ms,
+        ) = (height, timestamp_ms);
         // Afterwards each retraction and each row that it names are in closed segments.
         if content.retraction_count > 0 {
             self.close_open_segments(table, |_| true);
@@ -193,11 +215,15 @@ impl Executor {
         }
         let lanes = self.state.list_lanes(table).into_iter();
         let open_segments = lanes.map(|lane| lane.get_open_segment(self.genesis.geometry()));
+        let is_in_scope = |lane: LaneId| match scope {
+            RewriteScope::Retractions => matches!(lane, LaneId::Retraction(_)),
+            RewriteScope::AllSegments => true,
+        };
         Ok(RewritePass {
-            retraction_ends: (open_segments.filter(|x| matches!(x.lane, LaneId::Retraction(_))))
+            scope,
+            lane_ends: (open_segments.filter(|x| is_in_scope(x.lane)))
                 .map(|segment| (segment.lane, segment.index))
                 .collect(),
-            next_partition: (scope == Some(RewriteScope::AllSegments)).then(Partition::default),
             completes_noise: self.load_definition(table)?.schema.is_noise_pending()
                 && self.list_unperturbed_units(table).is_empty(),
         })
@@ -206,16 +232,7 @@ impl Executor {
     /// `job` has added at most `output_count` segments to each output lane.
     pub(super) fn finish_job(&mut self, job: &RewriteJob, output_count: usize) {
         self.end_job_epoch(job, output_count);
-        self.state.update::<RewriteQueues>((), job.table, |queue| {
-            queue.job = None;
-            if let Some(pass) = queue.pass.as_mut().filter(|_| job.retractions.is_empty())
-                && pass
-                    .next_partition
-                    .is_some_and(|x| Some(x) <= job.partition)
-            {
-                Arc::make_mut(pass).next_partition = job.partition.map(|x| Partition(x.0 + 1));
-            }
-        });
+        (self.state).update::<RewriteQueues>((), job.table, |x| (x.job, x.pause_ms) = (None, None));
     }
 
     /// Voids all signatures on `job`, so that nodes can delete its unsaved outputs.
