@@ -1,5 +1,7 @@
 # Automatic views
 
+[Cuboids](cuboid-selection.md) have replaced this choice, and its limits.
+
 ## Problem
 
 Ad hoc and drill-down scans read a constant share of the table through any index. At 2 billion rows the

@@ -138,6 +138,19 @@ def test_script_with_a_byte_order_mark_is_never_truncated(owner: User) -> None:
     assert "the limit is 4194304" in result.stderr
 
 
+def test_warm_up_reads_scripts_and_json_lines(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE warmed (a INT)")
+    script, lines = tmp_path / "log.sql", tmp_path / "log.jsonl"
+    script.write_text("SELECT sum(a) FROM warmed; SELECT ';'")
+    lines.write_text('\ufeff{"sql": "SELECT sum(a) FROM warmed", "buyer": 1}\r\n\n')
+    for path in script, lines:
+        assert "too small" in owner.run_command("warm-up", "warmed", path).stdout
+    lines.write_text('{"sql": "SELECT 1"}\n{"text": "SELECT 2"}\n')
+    error = owner.run_command("warm-up", "warmed", lines, expected_code=2).stderr
+    assert "missing field `sql` at line 2" in error
+    owner.run_sql("DROP TABLE warmed")
+
+
 def test_replication_limits_are_set_at_creation_and_shown(owner: User) -> None:
     owner.run_sql("CREATE TABLE limited (a INT) WITH (measures = 'a', max_read_replicas = 0)")
     assert owner.query_rows("SHOW REPLICATION ON limited") == [[0, 32, 100]]

@@ -25,6 +25,8 @@ pub(crate) const NEWEST_TIER: usize = 2;
 const CELL_COST: f64 = 1.5;
 /// Each of these costs as much as this many pages, for its proofs and its bytes in the answer.
 const PAGES_PER_PART: f64 = 32.0;
+/// Each run has other holders, and so adds a piece.
+const PAGES_PER_RUN: f64 = 96.0;
 const PAGES_PER_PARTITION: f64 = 4.0;
 const PAGES_PER_RANGE: f64 = 4.0;
 const PAGES_PER_INDEX_RANGE: f64 = 8.0;
@@ -61,6 +63,11 @@ impl<'a> CostModel<'a> {
         PAGES_PER_PART * self.table.count_page_rows()
     }
 
+    /// Returns the fixed cost of reading a run, for each of its rows.
+    fn estimate_run_share(&self) -> f64 {
+        PAGES_PER_RUN * self.table.count_page_rows() / self.table.count_run_rows()
+    }
+
     /// Returns the cost of a part that reads `row_count` rows, and has room for `group_count` groups.
     fn add_fixed_groups(&self, row_count: f64, group_count: f64) -> f64 {
         let piece_count = 1.0 + row_count / self.table.count_segment_rows();
@@ -95,7 +102,8 @@ impl<'a> CostModel<'a> {
                 };
                 least = least.min(read_share + range_count * range_rows / sorted_rows);
             }
-            least * demand.window_rows[tier]
+            let run_share = f64::from(tier != NEWEST_TIER) * self.estimate_run_share();
+            (least + run_share) * demand.window_rows[tier]
         })
     }
 
@@ -127,10 +135,9 @@ impl<'a> CostModel<'a> {
             if read.partition_count == 0.0 {
                 continue;
             }
-            let range_rows = PAGES_PER_RANGE * self.table.count_page_rows();
             let boundary_rows = read.table_rows
                 * (f64::from(boundaries.row_share)
-                    + f64::from(boundaries.count) * range_rows / self.table.count_run_rows());
+                    + f64::from(boundaries.count) * self.estimate_run_share());
             let part_cost = match tier {
                 0 => self.estimate_part_cost() + ROWS_PER_FIXED_GROUP * group_count,
                 _ => 0.0,
@@ -192,7 +199,9 @@ impl<'a> CostModel<'a> {
             let reads = views
                 .iter()
                 .filter_map(|view| self.estimate_read(demand, view));
-            scans.chain(reads).fold(demand.window_rows, select_least)
+            scans
+                .chain(reads)
+                .fold(self.estimate_scan(demand, &[]), select_least)
         };
         let whole = estimate_demand(&query.whole);
         let branches = Vec::from_iter(query.branches.iter().map(estimate_demand));

@@ -114,7 +114,7 @@ fn list_items<'a>(
             let fixed = (model.table.indexes.iter().enumerate())
                 .filter(|x| !optional_indexes.contains(&x.0));
             let scans = fixed.map(|(_, index)| model.estimate_scan(demand, &index.key_columns));
-            let mut base_costs = scans.fold(demand.window_rows, select_least);
+            let mut base_costs = scans.fold(model.estimate_scan(demand, &[]), select_least);
             // The newest rows are never divided.
             base_costs[NEWEST_TIER] *= f64::from(position == 0);
             Item {
@@ -146,25 +146,23 @@ fn list_items<'a>(
     items
 }
 
-/// Returns the optional indexes whose whole gain the model sees.
+/// Returns the optional indexes whose whole gain the model sees. The others supply the boundaries of buckets, or
+/// cut runs at the ends of windows.
 fn list_optional_indexes(model: &CostModel) -> Vec<usize> {
     let demands = model
         .queries
         .iter()
         .flat_map(|x| x.branches.iter().chain([&x.whole]));
-    let bound_columns = BTreeSet::from_iter(demands.flat_map(|x| &x.bound_columns));
-    let table = model.table;
+    let (table, bound_columns) = (
+        model.table,
+        BTreeSet::from_iter(demands.flat_map(|x| &x.bound_columns)),
+    );
+    let is_needed = |column: &ColumnIndex| bound_columns.contains(column) || table.is_time(*column);
     let is_optional = |index: &usize| {
-        let (own, column) = (
-            &table.indexes[*index],
-            table.indexes[*index].key_columns.first(),
-        );
-        let is_time = column.is_some_and(|x| table.is_time(*x));
-        // It supplies the boundaries of buckets, or cuts runs at the ends of windows.
+        let own = &table.indexes[*index];
         own.is_optional
             && model.traffic.justifies_removal(0)
-            && !column.is_some_and(|x| bound_columns.contains(x))
-            && !(is_time && table.count_day_rows() < table.count_run_rows())
+            && !own.key_columns.first().is_some_and(is_needed)
     };
     (0..table.indexes.len()).filter(is_optional).collect()
 }

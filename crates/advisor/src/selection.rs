@@ -19,8 +19,9 @@ const MIN_IMPROVEMENT: f64 = 0.1;
 const VALIDATION_INTERVAL: usize = 4;
 /// They add no view while more than one in this many remain to be derived.
 const PENDING_DIVISOR: usize = 4;
-/// The estimates change with each sample, so existing views may exceed each limit by this factor.
-const LIMIT_TOLERANCES: Resources = [1.25, 2.0, 2.0, 1.0, 1.0];
+/// The estimates change with each sample, so existing views may exceed each limit by this share of its
+/// total.
+const LIMIT_TOLERANCES: Resources = [0.15, 0.5, 1.0, 0.0, 0.0];
 /// The added plans fit one record.
 const MAX_ADDED_BYTES: usize = MAX_TRANSACTION_BYTES * 7 / 8;
 
@@ -114,7 +115,8 @@ pub fn select_views(table: &TableProfile, traffic: &Traffic) -> ViewChange {
     let (mut search, view_count) = (Search::new(&model), table.views.len());
     let pending_count = table.views.iter().filter(|view| !view.is_derived).count();
     let may_add = !is_automatic || pending_count * PENDING_DIVISOR <= view_count;
-    let loose_limits = std::array::from_fn(|x| search.limits[x] * LIMIT_TOLERANCES[x]);
+    let totals = model.compute_limits(0);
+    let loose_limits = std::array::from_fn(|x| search.limits[x] + totals[x] * LIMIT_TOLERANCES[x]);
     let mut choice = search.choose_by_ratio(&loose_limits);
     if is_automatic && !(may_add && traffic.justifies_removal(view_count)) {
         keep_existing_views(&search, &mut choice, view_count, &loose_limits);

@@ -1,7 +1,7 @@
 //! What the choice of views depends on besides the traffic, and how it follows from a table's signed state.
 
 use tallyhouse_ledger_types::{
-    Generation, MAX_AUTOMATIC_VIEWS, MAX_RUN_SEGMENTS, SegmentInterval, View,
+    Generation, MAX_AUTOMATIC_VIEWS, MAX_RUN_SEGMENTS, Replication, SegmentInterval, View,
 };
 use tallyhouse_plan::{QueryPlan, ViewKind};
 use tallyhouse_primitives::{Geometry, Level};
@@ -9,9 +9,6 @@ use tallyhouse_schema::{ColumnDays, ColumnIndex, DayRange, TableSchema};
 use tallyhouse_views::ViewLayout;
 
 use crate::{RowSample, ViewChange};
-
-/// A view counts as derived once its generations cover this many tenths of the segments.
-const MIN_DERIVED_TENTHS: u64 = 9;
 
 /// The window of a query is estimated from up to this many evenly spaced segments.
 pub const SAMPLED_SEGMENT_COUNT: usize = 512;
@@ -25,6 +22,8 @@ pub struct TableProfile<'a> {
     pub sample: &'a RowSample,
     /// The numbered segments. No other rows have automatic views.
     pub segment_count: u32,
+    /// The newest segments, which keep their own indexes beside those of their runs.
+    pub replicated_segment_count: u8,
     /// The mean number of segments in a run.
     pub run_length: f64,
     /// The days over which those segments have arrived, or 1.
@@ -52,7 +51,7 @@ pub struct ExistingView<'a> {
     pub plan: &'a QueryPlan,
     /// That of its generations.
     pub cell_count: u64,
-    /// Whether they cover nearly all segments.
+    /// Whether they cover most segments. A large view never gets the small partitions.
     pub is_derived: bool,
 }
 
@@ -69,7 +68,7 @@ pub struct TableState<'a> {
     pub geometry: Geometry,
     pub schema: &'a TableSchema,
     pub max_faulty_count: usize,
-    pub budget_percent: u16,
+    pub replication: Replication,
     pub segment_count: u32,
     pub runs: &'a [SegmentInterval],
     /// The oldest numbered segment, and the newest.
@@ -131,8 +130,7 @@ impl<'a> TableState<'a> {
             ExistingView {
                 plan: &own.view.definition.plan,
                 cell_count: page_count << geometry.page_bits,
-                is_derived: covered_count
-                    >= (u64::from(segment_count) * MIN_DERIVED_TENTHS / 10).max(1),
+                is_derived: 2 * covered_count > u64::from(segment_count),
             }
         };
         let [declared, indexes, views] =
@@ -151,7 +149,8 @@ impl<'a> TableState<'a> {
             signer_count: self.max_faulty_count + 2,
             max_view_count: MAX_AUTOMATIC_VIEWS,
             max_new_index_count: 0,
-            budget_percent: self.budget_percent,
+            budget_percent: self.replication.automatic_views_percent,
+            replicated_segment_count: self.replication.replicated_segments,
             declared_values_per_row: declared.map(count_declared_values).sum(),
             indexes: indexes.map(describe_index).collect(),
             views: views.map(describe_view).collect(),

@@ -3,8 +3,8 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use tallyhouse_ledger_types::{Access, Unit, ViewAttestation};
-use tallyhouse_plan::{DimensionUse, GrantNoise, RowFacts, Suppression};
-use tallyhouse_schema::{ColumnIndex, Role};
+use tallyhouse_plan::{DimensionUse, RowFacts, Suppression};
+use tallyhouse_schema::ColumnIndex;
 use tallyhouse_verifier::{CompiledQuery, allows_separators};
 use tallyhouse_views::{Cover, SortKey, build_count_plan};
 
@@ -119,14 +119,9 @@ pub fn list_usable_views_with(
     let separator_rule = query.circuit().plan().suppression.filter(|rule| {
         !access.is_some_and(|x| x.can_select) && !allows_separators(*rule, query.table())
     });
-    let schema = &query.table().definition.schema;
-    let terms = access.and_then(|x| x.aggregate.as_ref().filter(|_| !x.can_select));
-    let hides_true_values = terms.is_some_and(|x| {
-        x.policy.get_noise(schema) == GrantNoise::Rows
-            && x.policy.list_true_value_options().is_empty()
-    });
+    let hides_true_values = access.is_some_and(|x| query.hides_true_values(x));
     let check_view = |view: Arc<PreparedView>| {
-        if hides_true_values && groups_by_measure(&view, query) {
+        if hides_true_values && query.groups_by_measure(&view.layout) {
             return None;
         }
         let (keys, is_index) = (view.layout.get_keys(), view.layout.get_rollup().is_none());
@@ -182,20 +177,6 @@ pub fn list_usable_views_with(
         (view.is_index(), Reverse(prefix_length))
     });
     usable
-}
-
-/// Returns whether the number of rows of `view`, which the shape of a proof shows, depends on a measure.
-fn groups_by_measure(view: &PreparedView, query: &CompiledQuery) -> bool {
-    let Some(rollup) = view.layout.get_rollup() else {
-        return false;
-    };
-    let columns = query.table().definition.schema.iter_columns();
-    (columns.filter(|(_, column)| column.role == Role::Measure)).any(|(index, _)| {
-        let layout = view.table_layout.get_column(index);
-        let mut vectors = layout.into_iter().flat_map(|x| x.list_vectors());
-        vectors.any(|vector| rollup.key_vectors.contains(&vector))
-            || (rollup.computed.buckets.iter()).any(|x| x.list_columns().contains(&index))
-    })
 }
 
 /// Separators tell roughly how many rows each range of keys has, so a requester may see them only if

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use tallyhouse_circuit::QueryCircuit;
-use tallyhouse_plan::{DaysByColumn, FilterOutcome, LIVE_DAYS_KEY, RowFacts};
+use tallyhouse_ledger_types::Access;
+use tallyhouse_plan::{DaysByColumn, FilterOutcome, GrantNoise, LIVE_DAYS_KEY, RowFacts};
 use tallyhouse_primitives::Digest;
-use tallyhouse_schema::ColumnIndex;
+use tallyhouse_schema::{ColumnIndex, Role};
 use tallyhouse_views::ViewLayout;
 
 use crate::CompiledQuery;
@@ -65,5 +66,34 @@ impl CompiledQuery {
     /// See [`LayoutChecker::check_layout`].
     pub fn check_layout(&self, layout: &ViewLayout) -> Option<Vec<ColumnIndex>> {
         self.build_layout_checker().check_layout(layout)
+    }
+
+    /// Returns whether `access` shows no true value of a measure. It then reads no view that
+    /// [groups by one](Self::groups_by_measure).
+    pub fn hides_true_values(&self, access: &Access) -> bool {
+        let terms = access.aggregate.as_ref().filter(|_| !access.can_select);
+        terms.is_some_and(|x| {
+            x.policy.get_noise(&self.circuit().schema) == GrantNoise::Rows
+                && x.policy.list_true_value_options().is_empty()
+        })
+    }
+
+    /// Returns whether the groups of a view, whose number the shape of a proof shows, depend on the values of a
+    /// measure. Any grant can count its NULLs.
+    pub fn groups_by_measure(&self, layout: &ViewLayout) -> bool {
+        let (Some(rollup), circuit) = (layout.get_rollup(), self.circuit()) else {
+            return false;
+        };
+        let columns = circuit.schema.iter_columns().zip(circuit.layout.columns());
+        (columns.filter(|((_, column), _)| column.role == Role::Measure)).any(
+            |((index, _), own)| {
+                let mut digits = own
+                    .list_vectors()
+                    .into_iter()
+                    .filter(|x| Some(*x) != own.validity);
+                digits.any(|vector| rollup.key_vectors.contains(&vector))
+                    || (rollup.computed.buckets.iter()).any(|x| x.list_columns().contains(&index))
+            },
+        )
     }
 }

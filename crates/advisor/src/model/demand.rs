@@ -160,7 +160,7 @@ impl CostModel<'_> {
         };
         let scans =
             (table.indexes.iter()).map(|index| self.estimate_scan(&demand, &index.key_columns));
-        demand.indexed_costs = scans.fold(window_rows, select_least);
+        demand.indexed_costs = scans.fold(self.estimate_scan(&demand, &[]), select_least);
         demand
     }
 }

@@ -1,11 +1,11 @@
 //! The cells of a view in each partition, and the resources that views and indexes take.
 
-use tallyhouse_ledger_types::SegmentInterval;
-use tallyhouse_schema::{ColumnIndex, Layout};
+use tallyhouse_ledger_types::{MAX_DEFAULT_INDEXES, SegmentInterval};
+use tallyhouse_schema::{ColumnIndex, Layout, Role};
 
 use super::{CostModel, Demand};
 use crate::{
-    Feature, TableProfile,
+    Feature, RowSample, TableProfile,
     distribution::Distribution,
     key::GROWTH_EXPONENTS,
     sample::NULL,
@@ -20,8 +20,8 @@ const COMMITMENT_NS_PER_BIT: f64 = 25.0;
 const INDEX_NS_PER_VECTOR: f64 = 200.0;
 /// The records and calls of one generation, for each signer and each row of a segment.
 const GENERATION_NS_PER_ROW: f64 = 60.0;
-/// At a budget of 100%, all views may take as long to derive as this many indexes.
-const MAX_INDEX_EQUIVALENTS: f64 = 16.0;
+/// At a budget of 100%, all views may take as long to derive as the default indexes, and this many further ones.
+const FURTHER_INDEX_EQUIVALENTS: f64 = 5.0;
 /// At a budget of 100%, the cells of runs, which are stored until they are merged, may take this many times the
 /// bytes of the rows.
 const MAX_TEMPORARY_SHARE: f64 = 1.5;
@@ -29,7 +29,7 @@ const MAX_TEMPORARY_SHARE: f64 = 1.5;
 const MIN_AVAILABLE_SHARE: f64 = 0.05;
 const CELL_COPY_COUNT: f64 = 3.0;
 /// An index stores the order of the rows, and commitments.
-const INDEX_BYTES_PER_ROW: f64 = 2.2;
+const INDEX_BYTES_PER_ROW: f64 = 2.5;
 const DECLARED_BYTES_PER_VALUE: f64 = 1.5;
 /// Assumed for each column that the sample lacks.
 const UNSAMPLED_COLUMN_BITS: f64 = 96.0;
@@ -167,8 +167,13 @@ impl CostModel<'_> {
 
     pub fn estimate_index_resources(&self) -> Resources {
         let (table, vector_count) = (self.table, Layout::new(self.table.schema).vector_count());
+        let replicated_count = table
+            .segment_count
+            .min(table.replicated_segment_count.into());
+        let stored_rows =
+            table.count_rows() + f64::from(replicated_count) * table.count_segment_rows();
         [
-            table.count_rows() * table.signer_count as f64 * INDEX_BYTES_PER_ROW,
+            stored_rows * table.signer_count as f64 * INDEX_BYTES_PER_ROW,
             table.count_rows() * vector_count as f64 * INDEX_NS_PER_VECTOR / ROW_PROOF_NS,
             0.0,
             0.0,
@@ -187,6 +192,13 @@ impl CostModel<'_> {
     pub fn compute_limits(&self, index_count: usize) -> Resources {
         let (table, index) = (self.table, self.estimate_index_resources());
         let [row_bytes, declared_bytes] = self.estimate_fixed_bytes();
+        let sampled_columns = RowSample::list_columns(table.schema).into_iter();
+        let has_role =
+            |index: &ColumnIndex| table.schema.columns()[usize::from(*index)].role != Role::Plain;
+        let default_index_count = sampled_columns
+            .filter(|x| has_role(x) || table.is_time(*x))
+            .take(MAX_DEFAULT_INDEXES)
+            .count();
         let subtract = |total: f64, used: f64| {
             let total = total * f64::from(table.budget_percent) / 100.0;
             (total - used).max(total * MIN_AVAILABLE_SHARE)
@@ -194,7 +206,7 @@ impl CostModel<'_> {
         [
             subtract(row_bytes, declared_bytes + index_count as f64 * index[0]),
             subtract(
-                MAX_INDEX_EQUIVALENTS * index[1],
+                (default_index_count as f64 + FURTHER_INDEX_EQUIVALENTS) * index[1],
                 index_count as f64 * index[1],
             ),
             subtract(MAX_TEMPORARY_SHARE * row_bytes, 0.0),

@@ -209,6 +209,7 @@ impl Scenario {
             schema: &build_schema(),
             sample: &SAMPLE,
             segment_count: 1_024,
+            replicated_segment_count: 32,
             run_length: 32.0,
             day_count: 1,
             signer_count: MAX_FAULTY_COUNT + 2,

@@ -136,6 +136,7 @@ fn main() -> anyhow::Result<()> {
             schema: &observer.info.schema,
             sample: &observer.sample,
             segment_count: (row_count >> Geometry::DEFAULT.row_bits(Level::Segment)) as u32,
+            replicated_segment_count: 32,
             run_length: options.run_length,
             day_count: observer.info.days.last.abs_diff(observer.info.days.first) + 1,
             signer_count: MAX_FAULTY_COUNT + 2,

@@ -279,6 +279,21 @@ async fn an_owner_chooses_views_from_a_log_of_queries() {
         (0, report.added_count)
     );
 
+    // The view has buckets of a measure, so nodes do not read it under the default grant.
+    fixture.grant_aggregate("exact = false").await;
+    for (client, expected) in [(&fixture.owner, true), (&fixture.buyer, false)] {
+        let lines = query_lines(
+            client,
+            "EXPLAIN SELECT port, count(*) FROM calls GROUP BY 1",
+        )
+        .await;
+        assert_eq!(
+            lines.concat().contains("automatic view"),
+            expected,
+            "{lines:?}"
+        );
+    }
+
     fixture.set_view_budget(0).await;
     let error = warm_up(&fixture.owner).await.unwrap_err();
     assert!(error.message.contains("automatic_views_percent"), "{error}");

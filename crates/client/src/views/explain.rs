@@ -36,6 +36,9 @@ impl Client {
                 ViewLayout::new(geometry, schema, &merged.0.definition).ok()?,
             ))
         });
+        let hides_true_values = query.hides_true_values(&table.access);
+        let views =
+            views.filter(|(_, layout)| !(hides_true_values && query.groups_by_measure(layout)));
         let catalog = ViewCatalog {
             views: views.collect(),
             units: &units,

@@ -150,8 +150,7 @@ impl Client {
             views,
             segments,
             runs,
-            budget_percent: replication.automatic_views_percent
-                * u16::from(replication.replicated_segments > 0),
+            replication,
             grants,
         })
     }
@@ -261,7 +260,9 @@ impl Client {
             )));
         }
         let state = self.read_table_views(table.id, deadline).await?;
-        if state.budget_percent == 0 {
+        if state.replication.automatic_views_percent == 0
+            || state.replication.replicated_segments == 0
+        {
             return Err(ClientError::invalid(format!(
                 "table {name} has automatic_views_percent or replicated_segments at 0, expected both above 0"
             )));

@@ -168,7 +168,7 @@ impl Materializer {
             geometry,
             schema,
             max_faulty_count,
-            budget_percent: state.get_replication(table.id).automatic_views_percent,
+            replication: state.get_replication(table.id),
             segment_count: state.count_numbered_segments(table.id),
             runs: state.list_index_runs(table.id),
             outer_segments: [segments.last()?, segments.first()?],

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use tallyhouse_ledger::testing::{TestChain, build_genesis_config, derive_user_key};
 use tallyhouse_ledger_types::{AggregateTerms, Grant, Grantee, Operation, StateReader, ViewId};
 use tallyhouse_materializer::{PreparedView, list_usable_views};
-use tallyhouse_plan::{Aggregate, AggregatePolicy, Expr, QueryPlan, ViewDefinition, ViewKind};
+use tallyhouse_plan::{
+    Aggregate, AggregateFunction, AggregatePolicy, Expr, QueryPlan, StepFunction, ViewDefinition,
+    ViewKind,
+};
 use tallyhouse_schema::{Column, DataType, Role, RowNoise, TableSchema};
 use tallyhouse_verifier::CompiledQuery;
 use tallyhouse_views::ViewLayout;
@@ -30,11 +33,17 @@ fn no_page_count_or_separator_depends_on_a_true_value() {
         }
         definition
     };
+    let mut with_maximum = define_view(&[&port], ViewKind::Materialized);
+    (with_maximum.plan.aggregates).push(Aggregate::from_column(AggregateFunction::Max, 1));
+    let bucket = dwell.clone().apply_step(StepFunction::at_least(60.into()));
+    let with_buckets = define_view(&[&port, &bucket], ViewKind::Materialized).plan;
     let definitions = [
         define_view(&[&port], ViewKind::Materialized),
         define_view(&[&port, &dwell], ViewKind::Materialized),
         define_view(&[&port, &dwell], ViewKind::Index),
         define_view(&[&dwell, &port], ViewKind::Index),
+        with_maximum,
+        ViewDefinition::for_automatic_view(with_buckets),
     ];
     let (mut chain, owner) = (
         TestChain::from_config(build_genesis_config(4, 1)),
@@ -73,8 +82,12 @@ fn no_page_count_or_separator_depends_on_a_true_value() {
         let table = chain.state.get_table(table).unwrap();
         let query = CompiledQuery::new(&chain.genesis, &table, &plan).unwrap();
         let usable = list_usable_views(views.clone(), &query, access.as_ref());
-        [0, 1, 2, 3].map(|id| Some(usable.iter().find(|x| x.view.id.0 == id)?.key_count))
+        [0, 1, 2, 3, 4, 5].map(|id| Some(usable.iter().find(|x| x.view.id.0 == id)?.key_count))
     };
-    assert_eq!(list_key_counts(false), [Some(1), None, Some(1), None]);
-    assert!(list_key_counts(true)[1].is_some());
+    assert_eq!(
+        list_key_counts(false),
+        [Some(1), None, Some(1), None, Some(1), None]
+    );
+    let key_counts = list_key_counts(true);
+    assert!(key_counts[1].is_some() && key_counts[5].is_some());
 }

@@ -7,7 +7,9 @@ use tallyhouse_advisor::{
 };
 use tallyhouse_answer::compile_query;
 use tallyhouse_client_types::{ClientError, TableSnapshot};
-use tallyhouse_ledger_types::{Genesis, ManifestUnit, Operation, SegmentInterval, View};
+use tallyhouse_ledger_types::{
+    Genesis, ManifestUnit, Operation, Replication, SegmentInterval, View,
+};
 use tallyhouse_plan::ViewKind;
 use tallyhouse_schema::ColumnIndex;
 use tallyhouse_sql::{Access, Statement, parse_statement, quote_identifier};
@@ -30,7 +32,7 @@ pub(super) struct TableViews {
     /// The numbered ones, the newest first.
     pub segments: Vec<ManifestUnit>,
     pub runs: Vec<SegmentInterval>,
-    pub budget_percent: u16,
+    pub replication: Replication,
     pub grants: Vec<Access>,
 }
 
@@ -135,7 +137,7 @@ impl ChoiceInputs<'_> {
             geometry,
             schema,
             max_faulty_count: self.max_faulty_count,
-            budget_percent: state.budget_percent,
+            replication: state.replication,
             segment_count: state.segments[0].number.map_or(0, |number| number + 1),
             runs: &state.runs,
             outer_segments: [&segments[segments.len() - 1], &segments[0]],
