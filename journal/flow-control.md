@@ -19,7 +19,7 @@ Hashing writers over all lanes has no ramp, but each lane in use has half a bloc
 | One node estimates the rate, and writers spread evenly | An estimate from 100 ms mistakes one write of 40,000 rows for a stream, and one from a second is too late |
 | **One node gives each batch the first lane with room** | Chosen. It needs no estimate of a rate, and balances uneven writers exactly |
 
-Only the last was built. The first lane's sequencer keeps a leaky bucket for each lane, of 0.4 s of work, which drains at 40% of a lane's capacity. The first lane drains at 80% while at most two are in use, so that 50,000 rows/s stay in one. The capacity assumes 200 ns a digit, and falls to the best of the last three large chunks if that is lower. One slow chunk would otherwise open lanes for good.
+Only the last was built. The first lane's sequencer keeps a leaky bucket for each lane, of 0.4 s of work, which drains at 40% of a lane's capacity. The first lane drains at 80% while at most two are in use, so that 50,000 rows/s stay in one. The capacity assumes 200 ns a digit, and falls to that of the fastest of three large chunks in a row if that is lower. One slow chunk would otherwise open lanes for good, and each adds about 65,000 rows to every query. A first version took any three chunks of a quarter of the maximum. It adapted sooner (13.7 s in the test of the window below), but timed lone chunks without their pipelining.
 
 The request overlaps the encoding of the rows. Credit in advance would hide its round trip for every write, but charges a stream's first rows twice. The reply is advice: without it, a writer spreads over the lanes that it last heard of. A faulty sequencer can open all lanes, as it could before by delaying rows. If it opens too few, a writer leaves any lane in which a batch has waited for 16 of its own blocks.
 
@@ -39,6 +39,50 @@ A partition's batches form one chain, so it uses one lane at a time. It moves by
 
 ## The window
 
-Writers share two seconds of each used lane's work, max-min fairly. The window applies only to a writer whose oldest batch is late, so a long round trip or a faulty sequencer cannot throttle a stream that keeps up.
+Writers share two seconds of each used lane's work, max-min fairly by key and then by stream. The window applies only to a writer whose oldest batch is late, so a long round trip or a faulty sequencer cannot throttle a stream that keeps up.
+
+With replicas at a fifth of the assumed speed and three times their capacity offered, the slowest write takes 18.5 s. Before the last change below it took 19 s, and 29 s without the window.
 
 **Wrong guess:** that two full chunks keep a lane busy. The next chunk then started with the first small batch that arrived, and a saturated lane needed 32 s in place of 25 for the same blocks. The minimum is three.
+
+## Replacing a dead sequencer
+
+Candidates waited 350 ms of block time, and then three blocks for a probe. Each further dead candidate in the order took another round, and the benchmark's faulty clusters are neighbours.
+
+- Probes follow the wall clock, start after 250 ms of silence, and take two blocks. Three times the sequencer's slowest recent answer extends them.
+- A candidate whose probe is late also probes the next `f` sequencers. Its complaint names the silent ones, and the ledger skips each that `f + 1` name. A faulty candidate that names none costs the earlier round.
+- A writer resends after 450 ms without an answer, since nobody probes an idle lane.
+
+| Slowest write, `f` = 6, round trips of 40 ms | Without skipping | With it |
+|---|---|---|
+| One paused sequencer | 1.4 s | 1.4 s |
+| Six paused in a row | 5.4 s | 1.4 s |
+| The same in an idle lane | 6.0 s | 1.4 s |
+| Six killed | 1.6 s | 0.6 s |
+
+A write also waits up to a second for each silent node that it happens to ask for a receipt or the schema. The test reads from a running node: with random ones, about one run in seven took 2.2 to 2.8 s. A sequencer that answers probes, and censors or withholds a certificate, still costs about 3 s: a shorter timeout would expire whenever two faulty leaders follow each other.
+
+## Keeping a busy sequencer
+
+Ten nodes with `f` = 3 and 16 lanes got ten times a lane's capacity.
+
+| Change | Lanes that replaced an honest sequencer |
+|---|---|
+| Neither | 7 |
+| A candidate's timeouts slow down while any of its jobs is overdue, not only those of this lane | At least one; 2 in a close variant |
+| Also: a batch is verified once, even if its call times out, and that counts as pending work | 0 |
+
+The second cause was a livelock. A batch waited behind chunks for its verification, its call timed out and cancelled the handler, and the resend started at the end of the queue.
+
+The allowance for wide blocks, which rested on three constants for the slowest processor, is now the measured one for a full chunk.
+
+## Not built
+
+| Design | Why not |
+|---|---|
+| One timeout of four smoothed save times, doubled in each epoch | A sequencer can raise the average step by step. Doubling gives `f` faulty sequencers in a row 63 timeouts at `f` = 6, and a slow network would replace several honest ones before it has a measurement. So `clock.rs` and `speed.rs` stay |
+| The next sequencer renews signed chunks | A stream has at most two chunks without a certificate, and objects name their epoch |
+| Byte credits between nodes, and one queue for a node's uplink | They need the link's rate, and only many machines can show that loads keep their speed. On 300 nodes, blocks kept their 0.2 s during a load |
+| Filling the open segments of a past burst before the first lane | Not tried. They enlarge answers until the rate rises again |
+
+Calls have a lower `SO_PRIORITY` than votes, which acts where the interface has a priority queue. Repair pauses for at most four fifths of its time, not 95%. Neither was timed.

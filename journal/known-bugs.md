@@ -81,7 +81,7 @@ Of the 78 that the project had recorded by then, a reviewer (a model) took these
 | K59 | Priced queries with many groups are refused | Fixed | [1](bugs/classes-show-withheld-rows.md), [2](bugs/divided-query-is-refused.md) |
 | K60 | Upsert starvation; keys in memory | Fixed in format 5; the memory is a limit (none is promised) | [1](bugs/upsert-stream-starves-upsert.md) |
 | K61 | `AUDIT VIEW` times out under faults | Not reproduced for indexes under 7 kinds of fault; open for extremes with `f` of 2 or more | [1](bugs/audit-gives-up-during-faults.md) |
-| K62 | An honest sequencer is replaced | Open, narrowed; expected failure | [1](pinned-networks.md), [2](bugs/shared-sequencer-is-replaced.md) |
+| K62 | An honest sequencer is replaced | Fixed | [1](pinned-networks.md), [2](bugs/shared-sequencer-is-replaced.md) |
 | K63 | A wiped validator waits; a foreign directory | Directory fixed. The wait is a limit (it must not contradict its vote) | [1](bugs/damaged-directory-is-foreign.md), [2](bugs/restored-finalize-vote.md) |
 | K64 | Memory outside the budget | Not reproduced with 96 concurrent queries or a `DELETE` of a million rows at 512 MiB; the client's 2 GiB is a limit | [1](mutations.md), [2](generations-review.md) |
 | K65 | Floods; no disk quota | Limit of the fault model | [1](known-bugs.md) |

@@ -1,7 +1,5 @@
 # An honest sequencer that led several lanes was replaced in an overload
 
-**Partly fixed.**
-
 **Found by** a developer (a model), once, on [pinned cores](../pinned-networks.md).
 
 **Symptom.** One node led four stream lanes, took 34 s for a chunk, and was replaced. In simulation, four lanes with one sequencer and a chunk of 16 s each were not saved within 180 s, although their work takes 64 s.
@@ -12,6 +10,6 @@
 
 **Cost.** A faulty sequencer that reports a pending chunk can delay a table's writes that many times longer, while they wait in several of its lanes.
 
-**What remains.** Ten simulated nodes with `f` = 3 got ten times one lane's capacity for 30 s. With or without the fix, three of eight lanes replaced their sequencer once, and every row was saved in the same time. The deciding complaints came after 100 s or more, for batches that were not saved in time. The likely cause is that a sequencer also signs other lanes' chunks, which no allowance counts. That was not confirmed.
+**A second case.** Ten simulated nodes with `f` = 3 got ten times one lane's capacity for 30 s, and three of eight lanes still replaced their sequencer. It had [two further causes](../flow-control.md#keeping-a-busy-sequencer).
 
-**Tests.** `stream_lanes_that_share_the_processor_of_their_sequencer_keep_it` fails without the fix. `a_network_far_beyond_its_capacity_keeps_all_sequencers` is expected to fail.
+**Tests.** `stream_lanes_that_share_the_processor_of_their_sequencer_keep_it` fails without the fix. `a_network_far_beyond_its_capacity_keeps_all_sequencers` covers the second case.

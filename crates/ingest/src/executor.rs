@@ -197,8 +197,7 @@ impl Executor {
             }
             #[cfg(feature = "testing")]
             Self::Inline(inline) => {
-                inline.processor.process_digits(digit_count).await;
-                inline.run_job(work).await
+                (inline.processor.run_job(digit_count, inline.run_job(work))).await
             }
         }
     }

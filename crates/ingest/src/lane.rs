@@ -1,10 +1,12 @@
 //! A candidate's work on one lane: queueing batches, and watching the sequencer.
 
+mod admission;
 mod allocation;
 mod certificate;
 mod clock;
 mod mutations;
 mod precomputation;
+mod probe;
 mod queue;
 mod replica;
 mod retractions;
@@ -18,35 +20,33 @@ use std::{
     time::Duration,
 };
 
+pub(crate) use admission::handle_submission;
 pub(crate) use allocation::{Allocations, handle_credit_request};
 pub(crate) use clock::estimate_digit_count;
 use parking_lot::Mutex;
+pub(crate) use probe::handle_pending_check;
 pub(crate) use replica::{CHUNK_LIFETIME_BLOCKS, handle_proposal};
 pub(crate) use retractions::RetractionCache;
 use tallyhouse_ledger::State;
 use tallyhouse_ledger_types::{Complaint, Lane, LaneId, Record, TableId};
 use tallyhouse_primitives::{Digest, Level, NodeId};
 use tallyhouse_rpc::{
-    ErrorKind, Misbehavior, RpcError, compute_link_time,
-    messages::ingest::{CheckPendingChunk, ProposeChunk, SubmitBatches},
+    ErrorKind, RpcError, compute_link_time,
+    messages::ingest::{ProposeChunk, SubmitBatches},
 };
-use tallyhouse_runtime::{Consumer, Reservation};
 use tallyhouse_storage::BlockPrefix;
 use tokio::{sync::Notify, time::Instant};
 pub(crate) use watchdog::Observations;
 
 use self::{
     clock::LaneClock,
-    queue::{Admission, BatchQueue, get_saved_tip, get_session_key},
+    probe::{Probes, get_probe_timing},
+    queue::BatchQueue,
     replica::SignedChunk,
-    retractions::{Retractions, load_saved_retractions},
     sequencer::Sequencer,
-    watchdog::{Watchdog, check_responsive},
+    watchdog::{Watchdog, is_bulk_lane},
 };
-use crate::{
-    batch::{ChunkCapacity, count_buffered_bytes, get_batch_rules, verify_batch},
-    node::Node,
-};
+use crate::{batch::ChunkCapacity, node::Node};
 
 /// Short, so that complaints about different moments do not add up to a rotation.
 const COMPLAINT_LIFETIME_BLOCKS: u64 = 12;
@@ -55,14 +55,9 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_UNCONDITIONAL_FORWARD_BYTES: usize = 64 << 10;
 /// The longest sleep of a lane's task.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
-/// A lane that has stalled for this long probes its sequencer, and repeats that at this interval.
-const PROBE_INTERVAL_MS: u64 = 350;
 /// For this long after a streamed chunk, a lack of further ones counts as a stall. Otherwise the
 /// candidates learn of waiting batches only when a writer resends them.
-const STREAM_WATCH_MS: u64 = 10_000;
-const PENDING_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
-/// Checking this many values of a batch costs as much as committing to one.
-const CHECKS_PER_COMMITMENT: usize = 32;
+const STREAM_WATCH_TIME: Duration = Duration::from_secs(10);
 
 /// The time for which a sequencer waits for one replica before it tries again, or another one.
 /// The transport reports a dead replica sooner.
@@ -102,13 +97,11 @@ struct LaneState {
     complaint: Option<(u64, Instant)>,
     /// The epoch whose sequencer is being sent batches.
     forwarding_epoch: Option<u64>,
-    /// The epoch of the latest probe, and the earliest progress time of the next one in that epoch,
-    /// which is `u64::MAX` during a probe.
-    next_probe: (u64, u64),
-    /// The progress time at which a streaming lane's latest proposal arrived, for [`STREAM_WATCH_MS`].
-    proposed_at_ms: Option<u64>,
-    /// The epoch whose sequencer reported a pending chunk at its latest probe.
-    working_epoch: Option<u64>,
+    /// The content digests of the submitted batches that are not verified yet.
+    verifying_digests: BTreeSet<Digest>,
+    probes: Probes,
+    /// When a streaming lane's latest proposal arrived, for [`STREAM_WATCH_TIME`], with its epoch.
+    latest_proposal: Option<(Instant, u64)>,
 }
 
 /// Returns the lane's state if this node is one of its candidates.
@@ -161,154 +154,6 @@ fn activate_lane(node: &Arc<Node>, lane: &Lane) -> Arc<ActiveLane> {
         .clone()
 }
 
-fn get_queue_consumer(lane: LaneId) -> Consumer {
-    match lane {
-        LaneId::Bulk(_) => Consumer::BulkIngest,
-        _ => Consumer::StreamIngest,
-    }
-}
-
-/// Reserves the memory of a queued batch. A sequencer whose memory holds only batches that wait for
-/// other sequencers drops them, since those nodes may be waiting for this one in the same way.
-fn reserve_queue_memory(
-    node: &Node,
-    state: &State,
-    lane: &Lane,
-    byte_count: usize,
-) -> Result<Reservation, RpcError> {
-    let consumer = get_queue_consumer(lane.id);
-    let is_sequencer = |lane: &Lane| lane.get_sequencer() == node.context.node;
-    let result = node.reserve_memory(consumer, byte_count);
-    if result.is_ok() || !is_sequencer(lane) {
-        return result;
-    }
-    let mut lanes = Vec::from_iter(node.lanes.lock().values().cloned());
-    lanes.retain(|x| get_queue_consumer(x.id) == consumer && !x.shared.lock().queue.is_empty());
-    if (lanes.iter()).any(|x| {
-        state
-            .get_lane(x.table, x.id)
-            .as_ref()
-            .is_ok_and(is_sequencer)
-    }) {
-        return result;
-    }
-    lanes.iter().fold(result, |result, active| {
-        result.or_else(|_| {
-            active.shared.lock().queue = BatchQueue::default();
-            node.reserve_memory(consumer, byte_count)
-        })
-    })
-}
-
-pub(crate) async fn handle_submission(
-    node: Arc<Node>,
-    forwarder: Option<NodeId>,
-    request: SubmitBatches,
-) -> Result<(), RpcError> {
-    let SubmitBatches {
-        table,
-        lane: id,
-        min_height,
-        mut batches,
-    } = request;
-    let state = node.wait_for_fresh(min_height).await?.state.clone();
-    let lane = get_assigned_lane(&node, &state, table, id)?;
-    ChunkCapacity::new(&state, table)?.check_batches(&batches)?;
-    node.check_writable()?;
-    if node.is_misbehaving(Misbehavior::Censor) || node.is_misbehaving(Misbehavior::EarlyAck) {
-        return Ok(());
-    }
-    let (assigned_lane, lane) = (&lane, activate_lane(&node, &lane));
-    batches.retain(|batch| {
-        let key = get_session_key(batch);
-        let saved = get_saved_tip(&state, table, key);
-        let queue = &mut lane.shared.lock().queue;
-        // Candidates forward their batches in every epoch, also after the writer has exited.
-        if forwarder.is_none() {
-            queue.renew_session(key, node.get_progress_ms());
-        }
-        batch.info.sequence >= queue.get_tip(key, saved).next_sequence
-    });
-    let mut reserved = Vec::new();
-    for batch in batches {
-        reserved.push((
-            reserve_queue_memory(&node, &state, assigned_lane, count_buffered_bytes(&batch))?,
-            batch,
-        ));
-    }
-    let row_count = (reserved.iter()).map(|(_, batch)| batch.info.row_count as usize);
-    let digit_count = clock::estimate_digit_count(&state, table, row_count.sum());
-    let start = Instant::now();
-    let unpacked_memory = node.executor.reserve_unpacked_rows(id, digit_count).await;
-    let chain = node.context.chain.clone();
-    let capacity = ChunkCapacity::for_chunk(&state, table, id, assigned_lane.row_count)?;
-    let verify_batches = move || {
-        let _unpacked_memory = unpacked_memory;
-        Vec::from_iter(reserved.into_iter().map(|(permit, batch)| {
-            capacity.check_header_size(&batch.info)?;
-            let retractions = Retractions::from_batch(
-                &state,
-                table,
-                &batch.info,
-                &verify_batch(&chain, &state, table, id, &batch)?,
-            )?;
-            Ok((
-                Admission {
-                    _permit: permit,
-                    rules: get_batch_rules(&state, table),
-                    retractions,
-                },
-                batch,
-            ))
-        }))
-    };
-    let verified = node
-        .executor
-        .run_compute(id, digit_count / CHECKS_PER_COMMITMENT, verify_batches)
-        .await;
-    node.observations.raise_build_time(id, start.elapsed());
-    let mut state = node.get_state();
-    let mut saved = None;
-    // While `saved` is locked, the lane's task cannot pass a retraction that this check has not seen.
-    if id.is_retraction() {
-        let guard = load_saved_retractions(&node, &state, &state.get_lane(table, id)?).await?;
-        (state, saved) = (node.get_state(), Some(guard));
-    }
-    // A forwarded request mixes writers, so one bad batch must not keep the others out.
-    let mut result = Ok(());
-    for entry in verified {
-        result = result.and(entry.and_then(|(admission, batch): (Admission, _)| {
-            let tip = get_saved_tip(&state, table, get_session_key(&batch));
-            if let Some(saved) = saved
-                .as_ref()
-                .filter(|_| batch.info.sequence >= tip.next_sequence)
-            {
-                admission.retractions.check_disjoint(&saved.ids)?;
-                state.check_key_version(table, &batch.info)?;
-            }
-            let LaneState {
-                queue, clock_ms, ..
-            } = &mut *lane.shared.lock();
-            queue.insert_batch(batch, admission, tip, *clock_ms, node.get_progress_ms())
-        }));
-    }
-    drop(saved);
-    lane.change.notify_waiters();
-    result
-}
-
-pub(crate) async fn handle_pending_check(
-    node: Arc<Node>,
-    _: Option<NodeId>,
-    CheckPendingChunk { table, lane }: CheckPendingChunk,
-) -> Result<bool, RpcError> {
-    let active = node.lanes.lock().get(&(table, lane)).cloned();
-    Ok(
-        active
-            .is_some_and(|active| active.is_building() || !active.shared.lock().chunks.is_empty()),
-    )
-}
-
 /// Sends the rows of `request` to `sequencer`, unless they are large and it has them already.
 async fn forward_request(
     node: &Node,
@@ -334,8 +179,8 @@ impl ActiveLane {
         self.build_lock.try_lock().is_err()
     }
 
-    /// Votes to end `epoch`. The sequencer's own vote ends it at once.
-    fn complain(&self, node: &Node, epoch: u64, reason: &str) {
+    /// Votes to end `epoch`. The sequencer's own vote ends it at once. For `skipped_count`, see [`Complaint`].
+    fn complain(&self, node: &Node, epoch: u64, skipped_count: u8, reason: &str) {
         let mut shared = self.shared.lock();
         if shared.complaint.is_some_and(|(last_epoch, time)| {
             last_epoch > epoch || last_epoch == epoch && time.elapsed() < COMPLAINT_INTERVAL
@@ -344,7 +189,7 @@ impl ActiveLane {
         }
         shared.complaint = Some((epoch, Instant::now()));
         let (table, lane) = (self.table, self.id);
-        tracing::info!(node = %node.context.node, %table, %lane, epoch, reason, "voting to replace the sequencer");
+        tracing::info!(node = %node.context.node, %table, %lane, epoch, skipped_count, reason, "voting to replace the sequencer");
         node.metrics.complaints.inc();
         let expires_at_height = node.get_state().header().height + COMPLAINT_LIFETIME_BLOCKS;
         node.submit_vote(
@@ -353,6 +198,7 @@ impl ActiveLane {
                 table,
                 lane,
                 epoch,
+                skipped_count,
                 expires_at_height,
             },
         );
@@ -378,7 +224,7 @@ impl ActiveLane {
         }
         shared.forwarding_epoch = Some(lane.epoch);
         let (sequencer, epoch) = (lane.get_sequencer(), lane.epoch);
-        let (active, owner) = (self.clone(), node.clone());
+        let (active, owner, lane) = (self.clone(), node.clone(), lane.clone());
         node.spawn_task(async move {
             let start = Instant::now();
             let result = forward_request(&owner, sequencer, &request).await;
@@ -390,38 +236,11 @@ impl ActiveLane {
                 && error.kind == ErrorKind::Unavailable
                 && start.elapsed() < COMPLAINT_INTERVAL
             {
-                active.complain(&owner, epoch, &error.message);
+                let skipped_count = active.count_silent_successors(&owner, &lane).await;
+                active.complain(&owner, epoch, skipped_count, &error.message);
             }
             (active.shared.lock().forwarding_epoch).take_if(|current| *current == epoch);
             active.change.notify_waiters();
-        });
-    }
-
-    /// Complains if the sequencer is down or partitioned. With `has_build_allowance`, also asks
-    /// whether it works on a chunk.
-    fn probe_sequencer(self: &Arc<Self>, node: &Arc<Node>, lane: &Lane, has_build_allowance: bool) {
-        let mut shared = self.shared.lock();
-        if (lane.epoch, node.get_progress_ms()) < shared.next_probe {
-            return;
-        }
-        shared.next_probe = (lane.epoch, u64::MAX);
-        let (sequencer, epoch) = (lane.get_sequencer(), lane.epoch);
-        let (active, owner) = (self.clone(), node.clone());
-        node.spawn_task(async move {
-            if let Err(error) = check_responsive(&owner, sequencer).await {
-                active.complain(&owner, epoch, &error.message);
-            } else if has_build_allowance {
-                let (table, lane) = (active.table, active.id);
-                let (pool, request) = (&owner.context.pool, CheckPendingChunk { table, lane });
-                if let Ok(is_pending) = pool.call(sequencer, &request, PENDING_CHECK_TIMEOUT).await
-                {
-                    active.shared.lock().working_epoch = is_pending.then_some(epoch);
-                }
-            }
-            let (probed_epoch, probe_at_ms) = &mut active.shared.lock().next_probe;
-            if *probed_epoch == epoch {
-                *probe_at_ms = owner.get_progress_ms() + PROBE_INTERVAL_MS;
-            }
         });
     }
 }
@@ -442,7 +261,7 @@ async fn run_lane(
         match get_assigned_lane(&node, &state, active.table, active.id) {
             Ok(lane) => {
                 clock.record_sequencer_load(&node, &state, &lane);
-                let (complaint, stall_ms, silence_ms) = {
+                let (complaint, stall_ms, latest_proposal) = {
                     let mut shared = active.shared.lock();
                     clock.advance_time(&node, &lane, &mut shared, active.is_building());
                     let now_ms = shared.clock_ms;
@@ -459,24 +278,31 @@ async fn run_lane(
                         && batches.any(|x| state.check_fence(active.table, x).is_err());
                     let complaint = (watchdog.check_progress(&node, &lane, &mut shared))
                         .or(is_fenced.then_some("a writer has voided a batch of a signed chunk"));
-                    let progress_ms = node.get_progress_ms();
-                    (shared.proposed_at_ms).take_if(|x| *x + STREAM_WATCH_MS <= progress_ms);
-                    let silence_ms = progress_ms - shared.proposed_at_ms.unwrap_or(progress_ms);
-                    (complaint, watchdog.get_stall_ms(&mut shared), silence_ms)
+                    (shared.latest_proposal).take_if(|(x, _)| x.elapsed() >= STREAM_WATCH_TIME);
+                    let stall_ms = watchdog.get_stall_ms(&mut shared);
+                    (complaint, stall_ms, shared.latest_proposal)
                 };
                 let is_queue_valid = active.remove_conflicts(&node, &state, &lane);
                 let is_sequencer = lane.get_sequencer() == node.context.node;
                 // A Byzantine sequencer would not resign.
                 let is_silent = is_sequencer && node.context.misbehavior.get_mode().is_some();
                 if let (Some(reason), false) = (complaint, is_silent) {
-                    active.complain(&node, lane.epoch, reason);
+                    active.complain(&node, lane.epoch, 0, reason);
                 }
                 if !is_sequencer {
                     active.forward_batches(&node, &state, &lane);
-                    let is_stalled = stall_ms + clock.get_stopped_ms() >= PROBE_INTERVAL_MS;
-                    if is_stalled || silence_ms >= PROBE_INTERVAL_MS {
-                        let has_build_allowance = is_stalled && clock.has_build_allowance(&lane);
-                        active.probe_sequencer(&node, &lane, has_build_allowance);
+                    let interval_ms = get_probe_timing(lane.id).interval.as_millis() as u64;
+                    // A stream's batch reaches this node only if it is late already.
+                    let is_watched = match is_bulk_lane(lane.id) {
+                        true => stall_ms.is_some_and(|x| x + clock.get_stopped_ms() >= interval_ms),
+                        false => stall_ms.is_some() || latest_proposal.is_some(),
+                    };
+                    let contact = latest_proposal.filter(|(_, epoch)| *epoch == lane.epoch);
+                    if is_watched
+                        && let Some(time) =
+                            active.probe_sequencer(&node, &lane, contact.map(|(time, _)| time))
+                    {
+                        wake_time = wake_time.min(time);
                     }
                 } else if is_queue_valid
                     && let Some(time) = sequencer.propose_chunk(&node, &active, &state, &lane).await
@@ -499,7 +325,7 @@ async fn run_lane(
             if Arc::strong_count(&active) == 2
                 && shared.queue.is_empty()
                 && shared.chunks.is_empty()
-                && shared.proposed_at_ms.is_none()
+                && shared.latest_proposal.is_none()
             {
                 lanes.remove(&(active.table, active.id));
                 return;

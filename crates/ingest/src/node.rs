@@ -19,7 +19,11 @@ use tallyhouse_rpc::{
 };
 use tallyhouse_runtime::{Consumer, Reservation};
 use tallyhouse_storage::{Durability, Object, StorageError, Store};
-use tokio::{sync::Notify, task::JoinSet, time::Instant};
+use tokio::{
+    sync::{Notify, oneshot},
+    task::JoinSet,
+    time::Instant,
+};
 
 use crate::{
     SecretCounter, ViewDeriver,
@@ -159,6 +163,17 @@ impl Node {
             while tasks.try_join_next().is_some() {}
             tasks.spawn(task);
         }
+    }
+
+    /// Returns the result of `task`, which continues if the caller is cancelled.
+    pub async fn run_detached<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = Result<T, RpcError>> + Send + 'static,
+    ) -> Result<T, RpcError> {
+        let (sender, receiver) = oneshot::channel();
+        self.spawn_task(async move { drop(sender.send(task.await)) });
+        (receiver.await)
+            .map_err(|_| RpcError::internal("the node's task ended without a result"))?
     }
 
     /// The only subscriber of the chain's watch, whose wake-up order is random. `Notify` is FIFO.

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tallyhouse_ledger_types::{MAX_BLOCK_RECORDS, Membership};
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::Failover;
-pub(crate) use transfer::{Purpose, download_units, handle_fetch, probe_peer};
+pub(crate) use transfer::{Purpose, download_units, handle_fetch};
 
 use self::{downloads::DownloadQueue, duties::Duties, pacing::Pacer, verification::Verification};
 use crate::node::Node;

@@ -29,6 +29,9 @@ const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
 /// The unit in which a body's progress is observed, and in which messages share a connection.
 const MAX_FRAME_BYTES: u32 = 16 << 10;
+/// `TC_PRIO_BULK` of Linux, which is below the default.
+#[cfg(target_os = "linux")]
+const BULK_PRIORITY: u32 = 2;
 /// The round trip between two hosts up to which they can connect.
 pub const MAX_ROUND_TRIP: Duration = Duration::from_secs(3);
 /// Applies to the TCP handshake, and again to the TLS handshake.
@@ -46,6 +49,11 @@ fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     socket2::SockRef::from(stream)
         .set_tcp_congestion(b"bbr")
         .unwrap_or_else(|error| tracing::debug!(%error, "cannot set TCP_CONGESTION"));
+    // Validators' votes have their own sockets, which a priority queue of the interface then serves first.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(stream)
+        .set_priority(BULK_PRIORITY)
+        .unwrap_or_else(|error| tracing::debug!(%error, "cannot set SO_PRIORITY"));
     stream.set_nodelay(true)
 }
 

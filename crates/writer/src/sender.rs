@@ -682,6 +682,11 @@ impl SessionTask {
             self.marker = Some(WriteMarker::create(&self.config.client, self.config.table)?);
         }
         let saved_count = self.mark.next_sequence;
+        // The candidates of an idle stream lane probe its sequencer only once they have a batch.
+        let is_unanswered = self.is_submitting && self.accepted_end <= saved_count;
+        if now >= self.next_probe_time && is_unanswered && self.config.window.is_none() {
+            self.request_broadcast(Duration::ZERO);
+        }
         if now >= self.get_broadcast_time() {
             self.next_broadcast_time = now + self.get_pacing().resend_interval;
             self.last_broadcast_time = Some(now);

@@ -206,9 +206,7 @@ async fn an_overloaded_lane_keeps_its_sequencer_if_each_batch_fills_a_chunk() {
     assert_eq!(fixture.get_lane(LaneId::Stream(0)).epoch, 0);
 }
 
-/// An open bug: journal/bugs/shared-sequencer-is-replaced.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an honest sequencer was replaced")]
 async fn a_network_far_beyond_its_capacity_keeps_all_sequencers() {
     let mut fixture = Fixture::start(10, 3, 16).await;
     fixture.set_row_time(2 * SLOW_ROW_TIME, 1);

@@ -11,7 +11,10 @@ use tallyhouse_ledger_types::{Lane, LaneId, StateReader, TableId, TableName};
 use tallyhouse_primitives::{NodeId, codec};
 use tallyhouse_rpc::{
     Misbehavior, Pool, Rpc, RpcError, Transport,
-    messages::ingest::{GetReceipt, SubmitBatches},
+    messages::{
+        ingest::{GetReceipt, SubmitBatches},
+        state::ReadState,
+    },
 };
 use tallyhouse_schema::{Column, DataType, Role, RowBatch, TableSchema, Value};
 use tempfile::TempDir;
@@ -30,9 +33,12 @@ struct Fixture {
     _state_directory: TempDir,
 }
 
+/// The function returns the node that gets a request, and its delay.
 struct DelayedTransport<F>(Pool, F);
 
-impl<F: Fn(NodeId, &str) -> Duration + Send + Sync + 'static> Transport for DelayedTransport<F> {
+impl<F: Fn(NodeId, &str) -> (NodeId, Duration) + Send + Sync + 'static> Transport
+    for DelayedTransport<F>
+{
     fn send_request(
         &self,
         node: NodeId,
@@ -41,7 +47,8 @@ impl<F: Fn(NodeId, &str) -> Duration + Send + Sync + 'static> Transport for Dela
         max_response_bytes: usize,
     ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
         Box::pin(async move {
-            sleep(self.1(node, method)).await;
+            let (node, delay) = self.1(node, method);
+            sleep(delay).await;
             self.0
                 .transport()
                 .send_request(node, method, body, max_response_bytes)
@@ -106,7 +113,8 @@ impl Fixture {
         &mut self,
         get_delay: impl Fn(NodeId, &str) -> Duration + Send + Sync + 'static,
     ) {
-        self.set_transport(DelayedTransport(self.network.create_pool(None), get_delay));
+        let route = move |node, method: &str| (node, get_delay(node, method));
+        self.set_transport(DelayedTransport(self.network.create_pool(None), route));
     }
 
     fn set_transport(&mut self, transport: impl Transport) {
@@ -232,6 +240,42 @@ async fn a_stream_replaces_each_silent_sequencer_in_about_a_second() {
             assert_eq!((fixture.count_rows(), epoch), (600, silent_count as u64));
             assert!(max_latency.as_millis() < limit_ms, "{max_latency:?}");
         }
+    }
+}
+
+/// The round trips average 40 ms. The client reads from a running node, since each silent one that it
+/// chose at random would add the delay of a hedge.
+#[tokio::test(start_paused = true)]
+async fn six_failed_sequencers_in_a_row_delay_a_write_by_at_most_one_and_a_half_seconds() {
+    for (is_killed, is_idle, failed_count) in [
+        (false, false, 1),
+        (false, false, 6),
+        (false, true, 6),
+        (true, false, 6),
+    ] {
+        let mut fixture = Fixture::start(19, 6).await;
+        fixture.network.lock_faults().jitter_ms = 40;
+        let lane = fixture.get_lane(LaneId::Stream(0));
+        let running_node = lane.get_later_sequencer(failed_count);
+        let route = move |node, method: &str| match method {
+            GetReceipt::METHOD | ReadState::METHOD => (running_node, Duration::ZERO),
+            _ => (node, Duration::ZERO),
+        };
+        fixture.set_transport(DelayedTransport(fixture.network.create_pool(None), route));
+        let stream = fixture.start_stream(if is_idle { 1 } else { 40 }).await;
+        if !is_idle {
+            (fixture.network.run_until(sleep(Duration::from_secs(2)))).await;
+        }
+        for node in (0..failed_count).map(|distance| lane.get_later_sequencer(distance)) {
+            match is_killed {
+                true => fixture.network.crash_node(node),
+                false => _ = fixture.network.lock_faults().isolated_nodes.insert(node),
+            }
+        }
+        let max_latency = fixture.network.run_until(stream).await.unwrap();
+        println!("killed {is_killed}, idle {is_idle}, {failed_count}: {max_latency:?}");
+        assert_eq!(fixture.count_rows(), if is_idle { 10 } else { 400 });
+        assert!(max_latency.as_millis() < 1_500, "{max_latency:?}");
     }
 }
 

@@ -36,11 +36,10 @@ const WINDOW: Duration = Duration::from_secs(2);
 const MIN_WINDOW_CHUNKS: usize = 3;
 /// For this long after a request, its stream and its lanes count as in use.
 const DEMAND_LIFETIME: Duration = Duration::from_secs(2);
-/// A lane's measured capacity is the highest of this many samples, so that one stall does not lower it.
+/// A lane is saturated if this many chunks in a row are at least half full. Its capacity is then that of
+/// the fastest, so that one stall does not lower it. The time of a lone chunk would omit the pipelining.
 const SAMPLE_COUNT: usize = 3;
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(600);
-/// The time of a chunk with less than this share of the maximum rows is mostly round trips and syncs.
-const MIN_SAMPLE_DIVISOR: usize = 4;
 /// A narrower row costs as much to check, store and send.
 const MIN_ROW_DIGITS: usize = 16;
 /// Bounds the memory and the time of a request. Further streams count only in their own requests.
@@ -55,8 +54,10 @@ struct Allocation {
     /// Indexed by rank.
     lanes: Vec<LaneLoad>,
     streams: BTreeMap<(Identity, u64), Stream>,
-    /// The times and the rows per second of the first lane's latest chunks.
-    samples: VecDeque<(Instant, f64)>,
+    /// The rows and the seconds of the first lane's latest chunks.
+    samples: VecDeque<(f64, f64)>,
+    /// In rows per second, with the time at which the lane was saturated.
+    capacity: Option<(f64, Instant)>,
     certified_at: Instant,
 }
 
@@ -166,30 +167,31 @@ impl Allocation {
             lanes: vec![LaneLoad::default(); lane_count],
             streams: BTreeMap::new(),
             samples: VecDeque::new(),
+            capacity: None,
             certified_at: Instant::now(),
         }
     }
 
     /// Returns the rows per second that the first lane has shown to be its limit, or infinity.
     fn get_measured_capacity(&self) -> f64 {
-        let samples = self.samples.iter();
-        let recent = samples.filter(|(time, _)| time.elapsed() < SAMPLE_LIFETIME);
-        match recent.clone().count() {
-            SAMPLE_COUNT => recent.map(|(_, rate)| *rate).fold(1.0, f64::max),
-            _ => f64::INFINITY,
-        }
+        let recent = (self.capacity).filter(|(_, time)| time.elapsed() < SAMPLE_LIFETIME);
+        recent.map_or(f64::INFINITY, |(rate, _)| rate)
     }
 
     fn record_chunk(&mut self, row_count: u64, max_chunk_rows: usize, proposed_at: Instant) {
         let now = Instant::now();
         // A pipelined chunk first waits for its parent.
         let start = proposed_at.max(std::mem::replace(&mut self.certified_at, now));
-        let rate = row_count as f64 / (now - start).as_secs_f64();
-        if row_count as usize >= max_chunk_rows / MIN_SAMPLE_DIVISOR
-            || rate > self.get_measured_capacity()
-        {
-            self.samples.push_front((now, rate));
-            self.samples.truncate(SAMPLE_COUNT);
+        (self.samples).push_front((row_count as f64, (now - start).as_secs_f64()));
+        self.samples.truncate(SAMPLE_COUNT);
+        let samples = self.samples.iter().copied();
+        let large = (samples.clone()).filter(|(rows, _)| 2 * *rows as usize >= max_chunk_rows);
+        if large.clone().count() == SAMPLE_COUNT {
+            let rates = large.map(|(rows, seconds)| rows / seconds);
+            self.capacity = Some((rates.fold(1.0, f64::max), now));
+        } else if let Some((capacity, _)) = &mut self.capacity {
+            let (rows, seconds) = samples.fold((0.0, 0.0), |sum, x| (sum.0 + x.0, sum.1 + x.1));
+            *capacity = capacity.max(rows / seconds);
         }
     }
 
@@ -234,18 +236,27 @@ impl Allocation {
         }));
         let key = (writer, demand.stream_id);
         self.streams.remove(&key);
-        let (others, used_count) = (self.streams.values(), self.count_used_lanes());
-        let max_lane_counts = others.clone().map(|stream| stream.max_lane_count);
+        let used_count = self.count_used_lanes();
+        let max_lane_counts = self.streams.values().map(|stream| stream.max_lane_count);
         let lane_count = max_lane_counts.fold(demand.max_lane_count, u8::saturating_add);
         let lane_window = (capacity * WINDOW.as_secs_f64())
             .max((MIN_WINDOW_CHUNKS * limits.max_chunk_rows) as f64);
+        // A key gains nothing from further streams.
+        let (mut key_demands, mut own_demands) = (BTreeMap::<_, u64>::new(), Vec::new());
+        for ((other, _), stream) in &self.streams {
+            if *other == writer {
+                own_demands.push(stream.unsaved_row_count);
+            } else {
+                let sum = key_demands.entry(other).or_default();
+                *sum = sum.saturating_add(stream.unsaved_row_count);
+            }
+        }
+        let total = (lane_window * used_count as f64) as u64;
+        let key_share = compute_fair_share(total, key_demands.into_values().collect());
         let credit = Credit {
             ranks,
             lane_count: lane_count.min(used_count as u8),
-            window_row_count: compute_fair_share(
-                (lane_window * used_count as f64) as u64,
-                others.map(|stream| stream.unsaved_row_count).collect(),
-            ),
+            window_row_count: compute_fair_share(key_share, own_demands),
         };
         if self.streams.len() < MAX_STREAMS {
             let stream = Stream {
@@ -321,7 +332,11 @@ mod tests {
             (10_000, 0, 1),
         ];
         for (row_count, slow_count, lane_count) in chunks {
-            for _ in 0..slow_count.max(1) {
+            for _ in 0..if slow_count > 0 {
+                slow_count
+            } else {
+                SAMPLE_COUNT
+            } {
                 let start = Instant::now();
                 sleep(Duration::from_millis(if slow_count > 0 {
                     3_000

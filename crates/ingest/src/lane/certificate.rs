@@ -15,7 +15,6 @@ use tokio::{sync::mpsc, time::Instant};
 
 use super::{
     ActiveLane, clock::estimate_replication_time, get_proposal_timeout, replica::SignedChunk,
-    watchdog::check_responsive,
 };
 use crate::node::{Node, wait_until};
 
@@ -51,10 +50,8 @@ impl ActiveLane {
     ) -> ! {
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
-            if is_overdue()
-                || check_responsive(node, replica).await.is_err()
-                    && check_responsive(node, replica).await.is_err()
-            {
+            let check = || self.check_responsive(node, replica, Duration::ZERO);
+            if is_overdue() || check().await.is_err() && check().await.is_err() {
                 self.record_failure(replica);
             }
         }
@@ -209,7 +206,7 @@ pub(super) async fn certify_chunk(
                 if refusal_count > membership.max_faulty_clusters()
                     && node.context.misbehavior.get_mode().is_none()
                 {
-                    active.complain(&node, chunk.header.epoch, &error.message);
+                    active.complain(&node, chunk.header.epoch, 0, &error.message);
                 }
             }
         }

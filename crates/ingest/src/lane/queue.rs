@@ -97,12 +97,6 @@ impl BatchQueue {
         self.iter_batches().map(|batch| batch.rows.len()).sum()
     }
 
-    pub fn count_rows(&self) -> u64 {
-        self.iter_batches()
-            .map(|batch| u64::from(batch.info.row_count))
-            .sum()
-    }
-
     fn iter_batches(&self) -> impl Iterator<Item = &Batch> {
         let sessions = self.writers.values().flat_map(|x| x.sessions.values());
         sessions.flat_map(|session| session.batches.iter().map(|(batch, _)| batch))

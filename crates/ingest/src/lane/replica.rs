@@ -17,7 +17,7 @@ use tallyhouse_schema::Layout;
 use tallyhouse_storage::{
     Append, BlockPrefix, BuiltUnits, Durability, RowLabel, build_units, extend_open_units,
 };
-use tokio::{sync::oneshot, time::Instant};
+use tokio::time::Instant;
 
 use super::{
     ActiveLane, activate_lane,
@@ -70,13 +70,6 @@ pub(super) struct LanePrefix {
     pub open_units: Vec<Arc<Unit>>,
     pub sequences: PendingSequences,
     pub mutations: MutationPrefix,
-}
-
-impl LanePrefix {
-    /// As [`Lane::get_position`].
-    pub fn get_position(&self) -> u64 {
-        self.row_count + self.inserted_count
-    }
 }
 
 impl SignedChunk {
@@ -139,20 +132,18 @@ pub(crate) async fn handle_proposal(
     let permit = node.reserve_memory(consumer, byte_count)?;
     let (active, owner) = (activate_lane(&node, &lane), node.clone());
     if lane.id.get_stream_set().is_some() {
-        active.shared.lock().proposed_at_ms = Some(node.get_progress_ms());
+        active.shared.lock().latest_proposal = Some((Instant::now(), proposal.epoch));
     }
-    let (sender, receiver) = oneshot::channel();
     // The work continues if the call times out, so that the sequencer's retry finds it done.
-    node.spawn_task(async move {
+    node.run_detached(async move {
+        let _permit = permit;
         if owner.is_misbehaving(Misbehavior::Slow) {
             tokio::time::sleep(SLOW_DELAY).await;
         }
         let result = sign_chunk(&owner, &active, Arc::new(proposal)).await;
-        drop((sender.send(result.map(|chunk| chunk.signature)), permit));
-    });
-    receiver
-        .await
-        .map_err(|_| RpcError::internal("the replica's task ended without a result"))?
+        result.map(|chunk| chunk.signature)
+    })
+    .await
 }
 
 fn check_undecided(lane: &Lane, proposal: &ProposeChunk) -> Result<(), RpcError> {
@@ -287,6 +278,7 @@ pub(super) async fn sign_chunk(
     .await?;
 
     let (mut open_units, start) = (parent.open_units, Instant::now());
+    let job = node.observations.start_job(lane);
     let (owner, prefix) = (node.clone(), open_units.clone());
     let parent_digest = proposal.parent;
     let byte_count = proposal.batches.iter().map(|batch| batch.rows.len()).sum();
@@ -351,7 +343,7 @@ pub(super) async fn sign_chunk(
     if !node.is_misbehaving(Misbehavior::DropData) {
         node.write_objects(objects, Durability::Synced).await?;
     }
-    node.observations.record_build_time(lane, start.elapsed());
+    node.observations.record_build_time(lane, job.finish());
     if arrival.elapsed() >= MIN_LOGGED_LATENCY && !matches!(lane, LaneId::Bulk(_)) {
         tracing::info!(
             %table,

@@ -190,7 +190,7 @@ impl Sequencer {
                 if node.check_writable().is_err() {
                     active.shared.lock().queue = BatchQueue::default();
                 }
-                active.complain(node, lane.epoch, &error.message);
+                active.complain(node, lane.epoch, 0, &error.message);
                 self.next_chunk_time = Some(Instant::now() + RETRY_DELAY);
             }
         }

@@ -22,7 +22,7 @@ const MAX_PROBE_TRANSFER_TIME: Duration = Duration::from_millis(200);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SAMPLE_ROWS: usize = 4_096;
 
-/// The time that this node needed for `item_count` bytes or values.
+/// The time that this node needed for `item_count` bytes or digits.
 #[derive(Clone, Copy)]
 pub(super) struct Sample {
     item_count: usize,
@@ -32,16 +32,9 @@ pub(super) struct Sample {
 }
 
 impl Sample {
-    pub fn subtract_queue_time(self) -> Self {
-        Self {
-            duration: self.duration - self.queue_time,
-            queue_time: Duration::ZERO,
-            ..self
-        }
-    }
-
     pub fn extrapolate_time(self, item_count: usize) -> Duration {
-        (self.duration).mul_f64(item_count as f64 / self.item_count as f64)
+        let ratio = item_count as f64 / self.item_count as f64;
+        self.queue_time + (self.duration - self.queue_time).mul_f64(ratio)
     }
 }
 
@@ -96,7 +89,7 @@ pub(super) fn request_uplink_sample(node: &Arc<Node>, lane: &Lane) -> Option<Sam
     (node.observations.speeds.uplink).request_sample(node, measure)
 }
 
-/// Returns the time to commit to text values of a block of `lane`, once it is measured.
+/// Returns the time to commit to digits of a block of `lane`, once it is measured.
 pub(super) fn request_processor_sample(node: &Arc<Node>, lane: LaneId) -> Option<Sample> {
     let measurement = &node.observations.speeds.processor[usize::from(is_bulk_lane(lane))];
     measurement.request_sample(node, || measure_processor(node.clone(), lane))
@@ -159,7 +152,7 @@ async fn measure_processor(node: Arc<Node>, lane: LaneId) -> Option<Sample> {
         .run_on_threads(lane, item_count * DIGITS_PER_TEXT, true, commit_values)
         .await;
     Some(Sample {
-        item_count,
+        item_count: item_count * DIGITS_PER_TEXT,
         duration: start.elapsed(),
         queue_time,
     })

@@ -1,22 +1,18 @@
-//! Deciding when a sequencer or a replica has failed. See `journal/write-recovery.md`.
+//! Deciding when a sequencer that answers probes has failed. See `journal/write-recovery.md`.
 //!
 //! A rotation discards the lane's unsaved chunks, so on saturated machines it only adds work. The
 //! timeouts therefore grow with the time that this node itself needs for a chunk, and probes find
 //! dead and partitioned nodes independently of them.
 
-use std::{collections::BTreeMap, future::pending, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
 use tallyhouse_ledger_types::{Lane, LaneId};
 use tallyhouse_primitives::{Level, NodeId};
-use tallyhouse_rpc::{RpcError, run_with_transfer_timeout};
 use tokio::time::Instant;
 
 use super::{LaneState, sequencer::MAX_STREAM_PIPELINE_DEPTH, speed::Speeds};
-use crate::{
-    node::{Node, wait_until},
-    repair::probe_peer,
-};
+use crate::node::Node;
 
 /// Each epoch without a saved chunk adds this share to the timeout, up to the limit below, so
 /// that an overloaded lane stops rotating.
@@ -27,14 +23,6 @@ const BUILD_TIME_FACTOR: u32 = 4;
 const MAX_BUILD_TIME: Duration = Duration::from_secs(14);
 /// The sequencer's own complaint ends an epoch alone, although the delay may be its replicas'.
 const RESIGNATION_FACTOR: u32 = 8;
-/// A probe fails after this many blocks, so its timeout grows when the whole network is slow.
-const PROBE_TIMEOUT_BLOCKS: u32 = 3;
-/// It also gets this time and three round trips, since a new connection takes two.
-const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(450);
-/// Assumed until a round trip is measured.
-const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(100);
-/// Bounds the time that a peer gains by answering slowly.
-const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 const SUSPICION_LIFETIME: Duration = Duration::from_secs(60);
 
 /// The times in which an honest sequencer on an idle machine is expected to act.
@@ -73,9 +61,33 @@ const SUSPECT_TIMEOUTS: Timeouts = Timeouts {
 pub(crate) struct Observations {
     /// Indexed by whether the lane is a bulk lane.
     build_times: Mutex<[Duration; 2]>,
+    /// Likewise, the start of each job that is queued or running.
+    job_starts: Mutex<[Vec<Instant>; 2]>,
     pub silent_peers: Suspects,
     replaced_sequencers: Suspects,
     pub(super) speeds: Speeds,
+}
+
+/// Counts toward [`Observations::is_saturated`] until it is dropped.
+pub(super) struct Job<'a> {
+    observations: &'a Observations,
+    lane: LaneId,
+    start: Instant,
+}
+
+impl Job<'_> {
+    pub fn finish(self) -> Duration {
+        self.start.elapsed()
+    }
+}
+
+impl Drop for Job<'_> {
+    fn drop(&mut self) {
+        let starts = &mut self.observations.job_starts.lock()[usize::from(is_bulk_lane(self.lane))];
+        if let Ok(index) = starts.binary_search(&self.start) {
+            starts.remove(index);
+        }
+    }
 }
 
 /// Nodes that leave the set after [`SUSPICION_LIFETIME`], even if they are inserted again.
@@ -87,7 +99,7 @@ impl Suspects {
         (self.0.lock().get(&node)).is_some_and(|time| time.elapsed() < SUSPICION_LIFETIME)
     }
 
-    fn set_suspected(&self, node: NodeId, is_suspected: bool) {
+    pub fn set_suspected(&self, node: NodeId, is_suspected: bool) {
         if !is_suspected {
             self.0.lock().remove(&node);
         } else if !self.contains(node) {
@@ -101,6 +113,25 @@ pub(super) fn is_bulk_lane(lane: LaneId) -> bool {
 }
 
 impl Observations {
+    pub(super) fn start_job(&self, lane: LaneId) -> Job<'_> {
+        let (starts, start) = (&mut self.job_starts.lock(), Instant::now());
+        starts[usize::from(is_bulk_lane(lane))].push(start);
+        Job {
+            observations: self,
+            lane,
+            start,
+        }
+    }
+
+    /// Returns whether a job on the threads of `lane` has outlasted the lane's timeout. Its sequencer
+    /// signs other lanes' chunks too, so it is probably as busy.
+    pub fn is_saturated(&self, lane: LaneId) -> bool {
+        let is_bulk = is_bulk_lane(lane);
+        let timeout = [STREAM_TIMEOUTS, BULK_TIMEOUTS][usize::from(is_bulk)].signed_chunk;
+        (self.job_starts.lock()[usize::from(is_bulk)].first())
+            .is_some_and(|x| x.elapsed() > timeout)
+    }
+
     pub fn get_build_time(&self, lane: LaneId) -> Duration {
         self.build_times.lock()[usize::from(is_bulk_lane(lane))]
     }
@@ -116,32 +147,6 @@ impl Observations {
         let estimate = &mut self.build_times.lock()[usize::from(is_bulk_lane(lane))];
         *estimate = duration.clamp(*estimate, MAX_BUILD_TIME);
     }
-}
-
-/// Fails if `peer` is down, is behind the chain, or stays silent while this node sees new blocks.
-pub(super) async fn check_responsive(node: &Node, peer: NodeId) -> Result<(), RpcError> {
-    let get_height = || node.context.chain.get_latest().height();
-    let end_height = get_height() + u64::from(PROBE_TIMEOUT_BLOCKS);
-    let round_trip = (node.context.pool.get_round_trip(peer)).unwrap_or(DEFAULT_ROUND_TRIP);
-    let min_timeout = MIN_PROBE_TIMEOUT + 3 * round_trip.min(MAX_ROUND_TRIP);
-    let timeout = async {
-        // The response shares the peer's uplink with the requests that it is sending.
-        let get_receive_time = || node.context.router.get_receive_time(peer);
-        run_with_transfer_timeout(min_timeout, get_receive_time, pending::<()>()).await;
-        let check_height = || (get_height() >= end_height).then_some(());
-        wait_until(&node.block_arrival, Duration::MAX, check_height).await
-    };
-    let result = tokio::select! {
-        biased;
-        result = probe_peer(node, peer) => result,
-        _ = timeout => Err(RpcError::unavailable(format!(
-            "node {peer} did not answer a probe within {PROBE_TIMEOUT_BLOCKS} blocks"
-        ))),
-    };
-    node.observations
-        .silent_peers
-        .set_suspected(peer, result.is_err());
-    result
 }
 
 /// Detects a slow or censoring sequencer, and a withheld certificate.
@@ -233,7 +238,7 @@ impl Watchdog {
         };
         let is_overdue = |since_ms: u64, timeout: Duration| {
             let timeout = timeout * (BACKOFF_DIVISOR + self.backoff_steps) / BACKOFF_DIVISOR;
-            now_ms >= since_ms + (timeout * factor + allowance).as_millis() as u64
+            now_ms >= since_ms + ((timeout + allowance) * factor).as_millis() as u64
         };
         let batch_timeout = match shared.chunks.values().map(|chunk| chunk.signed_at_ms).min() {
             Some(since_ms)
@@ -251,14 +256,12 @@ impl Watchdog {
         is_overdue(since_ms, batch_timeout).then_some("a batch was not saved in time")
     }
 
-    /// Returns for how long the lane has had unsaved work and no change.
-    pub fn get_stall_ms(&self, shared: &mut LaneState) -> u64 {
+    /// Returns for how long the lane has had unsaved work and no change, if it has any.
+    pub fn get_stall_ms(&self, shared: &mut LaneState) -> Option<u64> {
         let chunk_times_ms = shared.chunks.values().map(|chunk| chunk.signed_at_ms);
         let since_ms = chunk_times_ms
             .chain(shared.queue.find_waiting_since_ms())
             .min();
-        since_ms.map_or(0, |since_ms| {
-            shared.clock_ms - since_ms.max(self.last_change_ms)
-        })
+        since_ms.map(|since_ms| shared.clock_ms - since_ms.max(self.last_change_ms))
     }
 }

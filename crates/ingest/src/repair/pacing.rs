@@ -16,12 +16,12 @@ const CHUNK_EFFECT_MS: u64 = 4_000;
 /// A download that took this long is followed by a pause of the same length. The ratio grows with the
 /// latency, which measures the queues of links and disks.
 const HALF_DUTY_LATENCY: Duration = Duration::from_millis(50);
+/// Repair keeps a fifth of the time, however late the chunks are.
 const MAX_PAUSE_RATIO: f64 = 4.0;
 /// A chunk is late if it is saved this many blocks after its proposal. Every node sees that, whichever
 /// machines are saturated.
 const MIN_LATE_BLOCKS: u64 = 4;
-const LATE_PAUSE_RATIO: f64 = 20.0;
-/// Bounds how much a sequencer that delays its chunks can slow a repair.
+/// A slow link needs no longer pause for the chunks that wait behind one object.
 const MAX_PAUSE: Duration = Duration::from_millis(1_500);
 
 /// Times are those of [`Node::get_progress_ms`](crate::node::Node::get_progress_ms).
@@ -56,7 +56,7 @@ impl Pacer {
     pub fn compute_pause(&self, latency: Duration, now_ms: u64) -> Duration {
         let is_before = |end_ms: &AtomicU64| now_ms < end_ms.load(Ordering::Relaxed);
         let ratio = if is_before(&self.late_until_ms) {
-            LATE_PAUSE_RATIO
+            MAX_PAUSE_RATIO
         } else if is_before(&self.streaming_until_ms) {
             MAX_PAUSE_RATIO.min(latency.div_duration_f64(HALF_DUTY_LATENCY))
         } else {
@@ -81,7 +81,7 @@ mod tests {
         assert_eq!(list_pauses_ms(0), [0; 3]);
         pacer.record_chunk(MIN_LATE_BLOCKS, 0);
         pacer.record_chunk(MIN_LATE_BLOCKS - 1, 1_000);
-        assert_eq!(list_pauses_ms(1_000), [500, 1_000, 1_500]);
+        assert_eq!(list_pauses_ms(1_000), [100, 200, 1_000]);
         assert_eq!(list_pauses_ms(CHUNK_EFFECT_MS), [12, 50, 1_000]);
         assert_eq!(list_pauses_ms(CHUNK_EFFECT_MS + 1_000), [0; 3]);
     }

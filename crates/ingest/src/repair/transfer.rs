@@ -138,7 +138,7 @@ async fn fetch_range(
 }
 
 /// Fails if `peer` does not answer, or is behind the chain.
-pub(crate) async fn probe_peer(node: &Node, peer: NodeId) -> Result<(), RpcError> {
+pub(super) async fn probe_peer(node: &Node, peer: NodeId) -> Result<(), RpcError> {
     match fetch_bytes(node, peer, Digest::default(), 0, 0).await {
         Err(error) if error.kind == ErrorKind::Unavailable => Err(error),
         _ => Ok(()),

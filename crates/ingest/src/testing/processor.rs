@@ -21,11 +21,15 @@ impl Processor {
         *self.digit_time.lock()
     }
 
-    pub(crate) async fn process_digits(&self, digit_count: usize) {
+    /// Starts `job` once the core is free, and returns its result after the time of `digit_count` digits.
+    pub(crate) async fn run_job<T>(&self, digit_count: usize, job: impl Future<Output = T>) -> T {
         let duration = self.get_digit_time().mul_f64(digit_count as f64);
-        if !duration.is_zero() {
-            let _core = self.core.lock().await;
-            tokio::time::sleep(duration).await;
+        if duration.is_zero() {
+            return job.await;
         }
+        let _core = self.core.lock().await;
+        let output = job.await;
+        tokio::time::sleep(duration).await;
+        output
     }
 }

@@ -15,6 +15,10 @@ pub struct Complaint {
     pub table: TableId,
     pub lane: LaneId,
     pub epoch: u64,
+    /// The number of the next sequencers, at most `f`, that the vote is against as well. The new epoch
+    /// skips those with `f + 1` votes.
+    #[serde(with = "tallyhouse_primitives::codec::Extension::<6>")]
+    pub skipped_count: u8,
     /// The last height at which the vote counts.
     pub expires_at_height: u64,
 }

@@ -106,11 +106,16 @@ impl Lane {
 
     /// Returns the candidate that orders this epoch's batches. Lanes that share their candidates
     /// start at different ones.
+    pub fn get_sequencer(&self) -> NodeId {
+        self.get_later_sequencer(0)
+    }
+
+    /// Returns the sequencer after `rotation_count` further rotations.
     #[allow(
         clippy::indexing_slicing,
         reason = "a lane that takes chunks has `2f + 2` candidates"
     )]
-    pub fn get_sequencer(&self) -> NodeId {
+    pub fn get_later_sequencer(&self, rotation_count: u64) -> NodeId {
         let offset = match self.id {
             LaneId::Stream(index) => 1 + u64::from(index),
             LaneId::Late
@@ -121,7 +126,8 @@ impl Lane {
             // Among the first `f + 2` candidates, which are the usual signers of the whole group.
             LaneId::Bulk(index) => u64::from(index) % (self.candidates.len() as u64 / 2 + 1),
         };
-        self.candidates[((self.rotation_count + offset) % self.candidates.len() as u64) as usize]
+        let index = self.rotation_count + rotation_count + offset;
+        self.candidates[(index % self.candidates.len() as u64) as usize]
     }
 
     /// Returns the number that orders the lane's chunks. Each one raises it by the rows of its batches.

@@ -56,14 +56,22 @@ impl Executor {
     ) -> Result<(), Rejection> {
         let mut lane = self.state.get_lane(complaint.table, complaint.lane)?;
         self.check_candidates(&lane, complaint.epoch, &[signer])?;
-        let vote = Vote {
-            voter: signer.cluster,
-            subject: lane.get_sequencer(),
-            expires_at_height: complaint.expires_at_height,
-        };
-        if self.count_vote(&mut lane.complaints, vote)? || signer == vote.subject {
-            lane.epoch += 1;
-            lane.rotation_count += 1;
+        let skipped_count = u64::from(complaint.skipped_count);
+        let max_skipped_count = self.state.membership().max_faulty_clusters() as u64;
+        check_limit("skipped_count", skipped_count, max_skipped_count)?;
+        let mut rotation_count = 0;
+        for distance in 0..=skipped_count {
+            let vote = Vote {
+                voter: signer.cluster,
+                subject: lane.get_later_sequencer(distance),
+                expires_at_height: complaint.expires_at_height,
+            };
+            let is_decided = self.count_vote(&mut lane.complaints, vote)? || signer == vote.subject;
+            rotation_count += u64::from(is_decided && rotation_count == distance);
+        }
+        if rotation_count > 0 {
+            lane.epoch += rotation_count;
+            lane.rotation_count += rotation_count;
             lane.complaints.clear();
         }
         self.state.put::<Lanes>(lane.table, lane.id, lane);

@@ -1,5 +1,6 @@
 //! Appends, sessions, sequencer rotation, repair and view attestations.
 
+use tallyhouse_ledger::testing::{TestChain, build_genesis_config, derive_user_key};
 use tallyhouse_ledger::*;
 use tallyhouse_ledger_types::*;
 use tallyhouse_primitives::{Digest, LedgerRules, Level, NodeId};
@@ -265,6 +266,40 @@ fn batch_is_saved_once_even_after_its_session_is_deleted() {
 }
 
 #[test]
+fn a_new_epoch_skips_only_the_sequencers_that_more_than_f_complaints_name() {
+    let mut config = build_genesis_config(10, 1);
+    config.max_faulty_clusters = 3;
+    let mut chain = TestChain::from_config(config);
+    let table = chain.create_table(&derive_user_key(0), "events", build_schema());
+    let cases: [(&[u8], _); 4] = [
+        (&[3, 3, 3], Ok(0)),
+        (&[3, 3, 3, 0], Ok(1)),
+        (&[3, 2, 3, 2], Ok(3)),
+        (&[4], Err(())),
+    ];
+    for (index, (skipped_counts, expected)) in (0..).zip(cases) {
+        let lane = (chain.state.get_lane(table, LaneId::Stream(index))).unwrap();
+        let result = (4..).zip(skipped_counts).try_for_each(|(distance, count)| {
+            let complaint = Complaint {
+                table,
+                lane: lane.id,
+                epoch: 0,
+                skipped_count: *count,
+                expires_at_height: chain.state.header().height + 9,
+            };
+            let signed = chain.sign_as_node(lane.get_later_sequencer(distance), complaint);
+            chain.commit_record(Record::Complaint(signed)).map_err(drop)
+        });
+        let rotated = chain.state.get_lane(table, lane.id).unwrap();
+        assert_eq!(result.map(|()| rotated.epoch), expected);
+        assert_eq!(
+            rotated.get_sequencer(),
+            lane.get_later_sequencer(rotated.epoch)
+        );
+    }
+}
+
+#[test]
 fn sequencer_rotates_on_enough_complaints_or_its_own() {
     let mut fixture = Fixture::new();
     let lane = fixture.get_lane(STREAM);
@@ -286,6 +321,7 @@ fn sequencer_rotates_on_enough_complaints_or_its_own() {
             table: fixture.table,
             lane: STREAM,
             epoch,
+            skipped_count: 0,
             expires_at_height,
         };
         fixture.chain.commit_record(Record::Complaint(

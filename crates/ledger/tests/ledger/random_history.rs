@@ -137,6 +137,7 @@ impl History {
                     table,
                     lane: lane.id,
                     epoch: lane.epoch,
+                    skipped_count: 0,
                     expires_at_height,
                 };
                 Record::Complaint(chain.sign_as_node(signer, complaint))

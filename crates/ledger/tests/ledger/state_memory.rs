@@ -172,6 +172,7 @@ fn complaints_of_one_node_fill_no_limit() {
             table,
             lane: LaneId::Bulk(index),
             epoch: 0,
+            skipped_count: 0,
             expires_at_height: chain.state.header().height + 1,
         };
         Record::Complaint(chain.sign_as_node(node, complaint))

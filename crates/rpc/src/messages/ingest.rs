@@ -154,7 +154,8 @@ impl Rpc for ProposeChunk {
     type Response = Signature;
 }
 
-/// Returns whether the node is building a chunk of the lane, or has signed one that is undecided.
+/// Returns whether the node is verifying a batch or building a chunk of the lane, or has signed one that
+/// is undecided. It fails if the node is behind the chain.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct CheckPendingChunk {
     pub table: TableId,
@@ -164,6 +165,7 @@ pub struct CheckPendingChunk {
 impl Rpc for CheckPendingChunk {
     const METHOD: &'static str = "/tallyhouse.v1.Ingest/CheckPendingChunk";
     const REQUIRES_NODE_KEY: bool = true;
+    const IS_IMMEDIATE: bool = true;
     type Response = bool;
 }
 
