@@ -134,6 +134,7 @@ Each file records one decision: the problem, the options with their measurements
 - [Telling a failed sequencer from a busy one](write-recovery.md)
 - [A check of the fixes for wrong values, lost rows and wrong charges](wrong-value-review.md)
 - [Write fences](write-fences.md)
+- [Batches name their schema version and their deadline](batch-preconditions.md)
 - [Checkpoints and restoration](checkpoints.md)
 - [The typical published query](typical-query.md)
 - [The main job at setup H, with the default grants](row-noise-baseline.md)

@@ -21,7 +21,7 @@ Of the 78 that the project had recorded by then, a reviewer (a model) took these
 | Id | Recorded bug | Outcome | Files |
 |---|---|---|---|
 | K1 | A row is taken for a title or header | [Refused](no-guessed-rows.md) | [1](bugs/ambiguous-files.md) |
-| K2 | Timed-out rows are saved after a query | Fixed in format 5 for one `state_dir`, and for a timeout whose fence reaches the next leader. The rest is open; expected failure | [1](bugs/unconfirmed-rows-saved-after-query.md) |
+| K2 | Timed-out rows are saved after a query | Fixed in format 5 for one `state_dir`, and in format 6 for every timeout. A killed write is open; expected failure | [1](bugs/unconfirmed-rows-saved-after-query.md) |
 | K3 | Serial dates; a shifted `Doe,Jane,5,` | The shifted row is refused. So are [serial dates](no-guessed-rows.md) | [1](bugs/ambiguous-files.md) |
 | K4 | A grown file, pipe or `append` repeats | Fixed for one grown file, an append-only table and one `state_dir`; the rest is a limit | [1](bugs/advice-repeats-grown-file.md) |
 | K5 | A concurrent load stops at the state limit | Narrowed in format 5; expected failure. A killed load's reservation can delay others | [1](bugs/state-limit-stops-load-halfway.md), [2](bugs/killed-load-blocks-load-that-fits.md) |

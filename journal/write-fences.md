@@ -32,6 +32,6 @@ A session creates and removes one file each time that its queue fills and emptie
 
 ## Limits
 
-- A write that times out sends a fence itself. With another `state_dir`, or after a power loss of the client, a `DELETE`, an `ON CONFLICT DO NOTHING` or a query can still precede one that was killed, cancelled or cut off.
+- From format 6 on, a write that times out needs no fence, since [its batches expire](batch-preconditions.md). With another `state_dir`, or after a power loss of the client, a `DELETE`, an `ON CONFLICT DO NOTHING` or a query can still precede one that was killed or cancelled, until its timeout.
 - A query goes on without its fence after 5 s, so that reads do not depend on transactions.
 - A writer can void chunks that contain its own batches on purpose, and so delay others. By reading, it could do that before with sessions that expire between the checks of the sequencer and the replicas.

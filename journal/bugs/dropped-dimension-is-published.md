@@ -18,6 +18,8 @@
 
 **A wrong guess.** Without that overlap, `writers_spread_over_slow_lanes_and_return_when_the_rate_falls` failed, at 21 s against its limit of 20. The cause was not the look-up each second: its latency is chaotic, and ranged from 5 to 24 s over six seeds before this change, and from 5 to 21 s with it.
 
-**Open.** Batches that were signed before the statement returned can be sent after it, and so can the queued batches of a feed or of a table with a primary key. The replicas clear them. A writer that reads from a node over a second behind learns of the drop later.
+**Signed and queued batches** kept their values until format 6, which [voids and packs them again](../batch-preconditions.md).
 
-**Test.** `test_no_node_gets_a_value_of_a_dropped_dimension` in `tests/test_column_changes.py`. Five tests in `crates/client/tests/statements/column_changes.rs`, and `a_resent_batch_has_no_value_of_a_dropped_column` there, which is expected to fail. One in `crates/client/src/write/draft.rs`.
+**Open.** A writer that reads from a node over a second behind learns of the drop later.
+
+**Test.** `test_no_node_gets_a_value_of_a_dropped_dimension` in `tests/test_column_changes.py`. Five tests in `crates/client/tests/statements/column_changes.rs`, and `a_resent_batch_has_no_value_of_a_dropped_column` there. One in `crates/client/src/write/draft.rs`.

@@ -8,7 +8,7 @@
 
 **Fix.** A marker that is less than an hour old outlasts a rejected fence, unless the table is deleted. The first statement after a new grant then voids the batches.
 
-**Cost.** During that hour, each statement of the key with that `state_dir` waits for one more transaction.
+**Cost.** From format 6 on, the marker lasts only until [its batches expire](../batch-preconditions.md). Until then, each statement of the key with that `state_dir` waits for one more transaction.
 
 **Open.** While its fence is rejected, the key's statements void nothing. So a chunk that was signed before the revocation, or a batch that a new grant admits before the key's next statement, can be saved after a query has missed it. By reading, the same holds for a key that relies on a `PUBLIC` grant at the state limit. A fix needs an entry that expires, which is a new encoding, and was not tried.
 

@@ -6,6 +6,6 @@
 - **Fix:** At first only the error and the manual said so. From format 5 on, the next query or write with the same key and `state_dir` first voids those batches with a [fence](../write-fences.md), which lists what remains.
 - **Other machines** have no marker, so a write that times out now sends a fence itself, and waits 1 s for it. If the chain has stopped, the validators keep the fence for 5 minutes and execute it when they resume.
 - **After an outage,** an independent tester of that fix (a model) still found rows behind another machine's `DELETE`, in 1 to 3 of 32 tables. There were four causes. Hedging spent the second on two paused clusters, so the fence now goes to all validators at once. The first block after an outage evicted every record older than 20 s, so fences now stay until they expire. A restarted validator had an empty mempool, so peers now announce the fences that are pending for 1 s. And appends preceded a fence in its own block, so up to 128 fences now go first. Sending pending fences again, instead of their digests, was rejected for its quadratic number of messages.
-- **Open:** A killed or cancelled write, or one whose client is cut off, sends none. A fence is also lost if all validators that have it restart, and a faulty leader can omit it. Such a write can still follow a `DELETE` or query from another `state_dir`. An expiry time in each batch was designed and not built: it would not help until a killed writer's timeout had passed, and each batch that outlasts it would void a chunk of all writers and change the sequencer.
-- **Tests:** `test_timed_out_insert_does_not_follow_a_delete`, `test_timed_out_writes_do_not_follow_a_delete_from_another_machine` and `test_query_voids_a_killed_pipe_but_not_a_running_one`. For the outage: `a_timed_out_write_gets_its_fence_to_the_only_running_validator`, `fence_outlasts_the_first_block_after_an_outage_of_5_minutes`, `validator_that_starts_after_a_fence_includes_it` and `a_fence_voids_a_chunk_that_is_offered_for_the_same_block`. `test_killed_insert_does_not_follow_a_delete_from_another_machine` and `a_timed_out_write_whose_fence_is_lost_does_not_follow_a_read_from_another_machine` are expected to fail.
-- **Cost:** One transaction after an unconfirmed write, and two after a timeout, which is reported up to 1 s later and opens a connection to each validator.
+- **Format 6** replaces that fence and those four rules: [each batch expires](../batch-preconditions.md).
+- **Open:** Until its timeout, a killed or cancelled write can follow a `DELETE` or query from another `state_dir`.
+- **Tests:** `test_timed_out_insert_does_not_follow_a_delete`, `test_timed_out_writes_do_not_follow_a_delete_from_another_machine` and `test_query_voids_a_killed_pipe_but_not_a_running_one`. For the outage: `a_timed_out_write_does_not_follow_a_read_from_another_machine`. `test_killed_insert_does_not_follow_a_delete_from_another_machine` is expected to fail.

@@ -33,6 +33,8 @@ impl ErrorCause {
             Rejection::QueryBudgetExhausted(_) => Some(Self::QueryBudgetExhausted),
             Rejection::InvalidSignature(_)
             | Rejection::BatchFenced
+            | Rejection::BatchExpired
+            | Rejection::BatchOutdated
             | Rejection::LoadConflict
             | Rejection::UnknownNode(_)
             | Rejection::UnknownCluster(_)

@@ -124,7 +124,7 @@ impl From<Rejection> for ClientError {
             Self::denied(&rejection)
         } else if rejection.is_retryable() {
             Self::unavailable(&rejection)
-        } else if rejection == Rejection::BatchFenced {
+        } else if rejection.is_void_batch() {
             Self::unavailable(&rejection).with_sqlstate(NODE_OVERLOADED_SQLSTATE)
         } else {
             Self::invalid(&rejection)

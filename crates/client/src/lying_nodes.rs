@@ -116,6 +116,7 @@ impl Network {
             writer: owner.identity(),
             session: SESSION,
             sequence: 0,
+            preconditions: Default::default(),
             fence_count: 0,
             content_digest: Digest::default(),
             row_count: 1,

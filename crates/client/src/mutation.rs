@@ -13,7 +13,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tallyhouse_answer::Response;
-use tallyhouse_client_types::ClientError;
+use tallyhouse_client_types::{CHANGED_COLUMNS_SQLSTATE, ClientError};
 use tallyhouse_plan::{Expr, QueryPlan, ViewDefinition, reference::group_rows};
 use tallyhouse_rpc::ErrorCause;
 use tallyhouse_schema::{ColumnIndex, Layout, TableSchema};
@@ -317,6 +317,10 @@ impl Client {
                     Some(fixed) => fixed.remove_rows(&saved_ids),
                     None => {}
                 },
+                // The update's one batch is void, so the statement is bound to the new columns.
+                Err(error)
+                    if error.sqlstate == CHANGED_COLUMNS_SQLSTATE
+                        && !error.has_unconfirmed_rows => {}
                 result => break result,
             }
             // A stream of upserts replaces its rows faster than they can be selected again.

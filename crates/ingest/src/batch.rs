@@ -22,7 +22,7 @@ use tallyhouse_storage::{
 const BATCH_OVERHEAD_BYTES: usize = 1 << 10;
 /// Upper bounds on parts of an encoded certificate.
 const CERTIFICATE_BYTES: usize = 32 << 10;
-const BATCH_INFO_BYTES: usize = 320;
+const BATCH_INFO_BYTES: usize = 336;
 const DAY_COUNT_BYTES: usize = 6;
 
 pub(crate) fn count_buffered_bytes(batch: &Batch) -> usize {

@@ -274,10 +274,15 @@ async fn run_lane(
                     }
                     shared.chunks.retain(|_, chunk| chunk.is_undecided(&lane));
                     let mut batches = shared.chunks.values().flat_map(|x| &x.header.batches);
-                    let is_fenced = is_new_block
-                        && batches.any(|x| state.check_fence(active.table, x).is_err());
+                    let timestamp_ms = state.header().timestamp_ms;
+                    let is_void = is_new_block
+                        && batches.any(|x| {
+                            state
+                                .check_preconditions(active.table, x, timestamp_ms)
+                                .is_err()
+                        });
                     let complaint = (watchdog.check_progress(&node, &lane, &mut shared))
-                        .or(is_fenced.then_some("a writer has voided a batch of a signed chunk"));
+                        .or(is_void.then_some("a batch of a signed chunk has become void"));
                     (shared.latest_proposal).take_if(|(x, _)| x.elapsed() >= STREAM_WATCH_TIME);
                     let stall_ms = watchdog.get_stall_ms(&mut shared);
                     (complaint, stall_ms, shared.latest_proposal)

@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{Digest, Identity, Signed, codec};
 
 pub use append::{
-    BatchInfo, ChunkHeader, MAX_CHUNK_BATCHES, MAX_CHUNK_SEGMENTS, MAX_SESSION_LIFETIME_MS, Unit,
-    ViewAttestation, ViewBackfill,
+    BATCH_EXPIRY_MARGIN_MS, BatchInfo, BatchPreconditions, ChunkHeader, MAX_CHUNK_BATCHES,
+    MAX_CHUNK_SEGMENTS, MAX_SESSION_LIFETIME_MS, Unit, ViewAttestation, ViewBackfill,
 };
 pub use membership_change::{
     ClusterApplication, KeyClaim, KeyOwner, MembershipAction, MembershipChange, NewNode,

@@ -122,9 +122,21 @@ pub enum Rejection {
     BatchFenced,
     #[error("another load has recorded the same file or rows")]
     LoadConflict,
+    #[error("the batch's deadline has passed")]
+    BatchExpired,
+    #[error("the batch was packed before the last DROP COLUMN")]
+    BatchOutdated,
 }
 
 impl Rejection {
+    /// Returns whether it refuses a batch that a running writer signs again.
+    pub fn is_void_batch(&self) -> bool {
+        matches!(
+            self,
+            Self::BatchFenced | Self::BatchExpired | Self::BatchOutdated
+        )
+    }
+
     /// Returns whether the same record can succeed after other pending records.
     pub fn is_retryable(&self) -> bool {
         matches!(self, Self::ParentNotSaved { .. })

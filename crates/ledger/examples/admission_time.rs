@@ -58,6 +58,7 @@ fn load_segments(chain: &mut TestChain, indexes: &[u32]) -> anyhow::Result<()> {
                 .get_reservation(TABLE, owner.identity(), session);
             let lane = reservation.context("the reservation has failed")?.parts[0].0;
             let batch = BatchInfo {
+                preconditions: Default::default(),
                 feed: None,
                 upsert: None,
                 writer: owner.identity(),

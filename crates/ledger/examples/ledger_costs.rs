@@ -46,6 +46,7 @@ fn build_append(
             nonce,
         },
         sequence: 0,
+        preconditions: Default::default(),
         fence_count: 0,
         content_digest: Digest::default(),
         row_count: row_count as u32 / writer_count,

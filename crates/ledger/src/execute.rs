@@ -30,7 +30,7 @@ mod reservation;
 mod retention;
 mod rewrites;
 mod runs;
-pub(crate) mod selection;
+mod selection;
 mod session_cleanup;
 mod source_marks;
 pub(crate) mod state_memory;

@@ -18,7 +18,7 @@ mod state;
 #[cfg(feature = "testing")]
 pub mod testing;
 
-pub use execute::{Proposal, selection::is_write_fence};
+pub use execute::Proposal;
 pub use prove::StoredUnit;
 pub use run_indexes::IndexPolicy;
 pub use state::{

@@ -423,7 +423,7 @@ impl State {
             false => Privilege::Insert,
         };
         self.check_privilege(table, batch.writer, privilege)?;
-        self.check_fence(table, batch)?;
+        self.check_preconditions(table, batch, self.header.timestamp_ms)?;
         if is_mutable || batch.upsert.is_some() {
             self.check_upsert(table, batch)?;
         }

@@ -358,6 +358,7 @@ mod tests {
                     nonce: [0; 16],
                 },
                 sequence: sequences.next().unwrap(),
+                preconditions: Default::default(),
                 fence_count: 0,
                 content_digest: Default::default(),
                 row_count,

@@ -239,6 +239,7 @@ mod tests {
                 nonce: [0; 16],
             },
             sequence: 0,
+            preconditions: Default::default(),
             fence_count: 0,
             content_digest: content,
             row_count: 1_024,

@@ -218,6 +218,7 @@ mod tests {
             sequence: 0,
             feed: None,
             upsert: None,
+            preconditions: Default::default(),
             fence_count: 0,
             content_digest: Default::default(),
             row_count: 5,

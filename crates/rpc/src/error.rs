@@ -133,7 +133,7 @@ impl From<Rejection> for RpcError {
             Self::denied(rejection)
         } else if rejection.is_retryable() {
             Self::unavailable(rejection)
-        } else if rejection == Rejection::BatchFenced {
+        } else if rejection.is_void_batch() {
             // A running writer signs the batch again, and the node is not at fault.
             Self::overloaded(rejection)
         } else {

@@ -101,6 +101,7 @@ mod tests {
             upsert: None,
             sequence: 0,
             content_digest: Digest::default(),
+            preconditions: Default::default(),
             fence_count: 0,
             feed: None,
             row_count: 2,

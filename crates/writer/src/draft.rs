@@ -74,8 +74,7 @@ impl DraftBatch {
             row_count: encoded.row_count as u32,
             rows: pack_table_rows(encoded, schema),
             min_height: snapshot.header().height,
-            position: None,
-            upsert: None,
+            ..PackedBatch::default()
         };
         Ok(Self {
             packed,
@@ -86,10 +85,14 @@ impl DraftBatch {
     }
 
     /// `packed` has rows of `schema`, whose values `snapshot` has registered.
-    pub fn from_packed(packed: PackedBatch, schema: TableSchema, snapshot: &TableSnapshot) -> Self {
+    pub fn from_packed(
+        packed: PackedBatch,
+        schema: Arc<TableSchema>,
+        snapshot: &TableSnapshot,
+    ) -> Self {
         Self {
             packed,
-            schema: Arc::new(schema),
+            schema,
             dictionaries: Dictionaries::clone(&snapshot.dictionaries),
             provisional_columns: Vec::new(),
         }
@@ -181,8 +184,13 @@ impl DraftBatch {
     pub fn finalize(self, snapshot: &TableSnapshot) -> Result<PackedBatch, ClientError> {
         let schema = &self.schema.apply_drops(&snapshot.table.definition.schema);
         let has_new_drops = *schema != *self.schema;
+        let schema_version = snapshot.table.definition.get_schema_version();
         if self.provisional_columns.is_empty() && !has_new_drops {
-            return Ok(self.packed);
+            return Ok(PackedBatch {
+                schema: Some(self.schema),
+                schema_version,
+                ..self.packed
+            });
         }
         let (mut rows, mut columns) = (self.unpack_rows()?, self.provisional_columns.clone());
         if has_new_drops {
@@ -210,6 +218,8 @@ impl DraftBatch {
             *codes = IntVector::collect_in_range(final_codes, I256::ZERO, registered.len().into());
         }
         Ok(PackedBatch {
+            schema: Some(schema.clone().into()),
+            schema_version,
             rows: pack_table_rows(rows, schema),
             row_count: self.packed.row_count,
             min_height: snapshot.header().height,

@@ -1,17 +1,16 @@
 //! Keeps the values of a column from the nodes if `DROP COLUMN` runs during a long write.
+//!
+//! A session sends a batch only if a receipt or a read has shown the schema within [`DROP_CHECK_INTERVAL`].
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use tallyhouse_client_types::ClientError;
 use tallyhouse_connection::{Connection, retry_until};
-use tallyhouse_ledger_types::{StateQuery, StateReader};
+use tallyhouse_ledger_types::{Rejection, StateQuery, StateReader, TableHead};
 use tallyhouse_schema::{BatchError, RowBatch, TableSchema};
 use tokio::time::Instant;
 
-use crate::{
-    draft::DraftBatch,
-    encoder::{PackedBatch, TableEncoder},
-};
+use crate::encoder::TableEncoder;
 
 const DROP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -35,61 +34,47 @@ impl TableEncoder {
             .or_else(|_| rows.validate(&self.apply_known_drops().to_input_schema()))
     }
 
-    fn has_recent_drop_check(&self, max_age: Duration) -> bool {
-        let age = (self.drop_check_time.lock().elapsed()).min(self.get_snapshot_age());
-        age <= max_age
+    /// Returns whether the snapshot has each column that a statement which has returned has dropped.
+    pub fn has_current_schema(&self) -> bool {
+        (self.schema_time.lock()).is_some_and(|time| time.elapsed() <= DROP_CHECK_INTERVAL)
     }
 
-    /// Starts the next check early, so that the batches of a steady stream never wait for one.
-    pub fn prefetch_drops(self: &Arc<Self>) {
-        let max_age = DROP_CHECK_INTERVAL / 2;
-        if !self.has_recent_drop_check(max_age) && self.drop_check_lock.try_lock().is_ok() {
-            let encoder = self.clone();
-            tokio::spawn(async move { encoder.check_drops(max_age).await });
+    /// It is true early, so that a resent batch need not wait for the check.
+    pub fn needs_schema_check(&self) -> bool {
+        (self.schema_time.lock()).is_none_or(|time| time.elapsed() > DROP_CHECK_INTERVAL / 2)
+    }
+
+    /// `head` has just arrived from the state at `height`.
+    pub fn record_head(&self, height: u64, head: &TableHead) {
+        let snapshot = self.get_snapshot();
+        if head.schema_digest == snapshot.table.head.schema_digest {
+            (self.schema_time.lock().iter_mut()).for_each(|time| *time = Instant::now());
+        } else if height > snapshot.header().height {
+            *self.schema_time.lock() = None;
         }
     }
 
-    /// Learns of dropped columns, unless the table was read within [`DROP_CHECK_INTERVAL`].
-    pub async fn refresh_drops(&self) -> Result<(), ClientError> {
-        match self.has_recent_drop_check(DROP_CHECK_INTERVAL) {
-            true => Ok(()),
-            false => self.check_drops(DROP_CHECK_INTERVAL).await,
-        }
-    }
-
-    async fn check_drops(&self, max_age: Duration) -> Result<(), ClientError> {
+    /// Reads the table again if its schema has changed.
+    pub async fn check_schema(&self) -> Result<(), ClientError> {
         let (id, deadline) = (self.table.id, Instant::now() + self.timeout);
-        let _guard = self.drop_check_lock.lock().await;
-        if self.has_recent_drop_check(max_age) {
+        let _guard = self.schema_check_lock.lock().await;
+        if !self.needs_schema_check() {
             return Ok(());
         }
-        let snapshot = self.get_snapshot();
-        let read_definition = || {
-            let header = (self.client).choose_recent_header(false, snapshot.header().height);
-            (self.client).read_state(header, vec![StateQuery::TableById(id)], move |state| {
-                state.get_table(id).map(|table| table.definition)
-            })
-        };
-        let definition = retry_until(deadline, read_definition).await?.value;
-        if definition.is_some_and(|x| x.schema != snapshot.table.definition.schema) {
+        if self.schema_time.lock().is_some() {
+            let read_head = || {
+                let height = self.get_snapshot().header().height;
+                let header = self.client.choose_recent_header(false, height);
+                let queries = vec![StateQuery::TableHead(id)];
+                (self.client).read_state(header, queries, move |x| x.get_table_head(id).cloned())
+            };
+            let read = retry_until(deadline, read_head).await?;
+            let head = read.value.as_ref().ok_or(Rejection::UnknownTable(id))?;
+            self.record_head(read.header().height, head);
+        }
+        if self.schema_time.lock().is_none() {
             self.read_current_snapshot(deadline).await?;
         }
-        *self.drop_check_time.lock() = Instant::now();
         Ok(())
-    }
-
-    /// Returns `batch`, which has no value of the columns that are dropped in `schema`, without those of
-    /// the columns that were dropped since. Returns `None` if there is no such column.
-    pub async fn clear_later_drops(
-        self: Arc<Self>,
-        batch: PackedBatch,
-        schema: TableSchema,
-    ) -> Result<Option<PackedBatch>, ClientError> {
-        self.refresh_drops().await?;
-        if self.apply_known_drops() == schema {
-            return Ok(None);
-        }
-        let draft = DraftBatch::from_packed(batch, schema, &self.get_snapshot());
-        self.finalize_batch(draft).await.map(Some)
     }
 }

@@ -39,8 +39,12 @@ const MIN_BLOCKING_ROWS: usize = 512;
 const MAX_STREAM_BATCH_PAGES: usize = 4;
 
 /// Rows that are ready to be signed.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct PackedBatch {
+    /// That of `rows`, in which the columns that they omit are dropped. A mutation has none.
+    pub schema: Option<Arc<TableSchema>>,
+    /// See [`BatchPreconditions`](tallyhouse_ledger_types::BatchPreconditions).
+    pub schema_version: u16,
     pub rows: Bytes,
     pub row_count: u32,
     /// A height at which every dictionary code of the rows is registered.
@@ -61,10 +65,10 @@ pub(crate) struct TableEncoder {
     snapshot: Mutex<Arc<TableSnapshot>>,
     /// When the table was last read.
     snapshot_time: Mutex<Instant>,
-    /// See [`Self::refresh_drops`].
-    pub drop_check_time: Mutex<Instant>,
-    /// Held during such a check.
-    pub drop_check_lock: tokio::sync::Mutex<()>,
+    /// When a state last had the snapshot's schema. It is `None` once a later one has had another.
+    pub schema_time: Mutex<Option<Instant>>,
+    /// Held during [`Self::check_schema`].
+    pub schema_check_lock: tokio::sync::Mutex<()>,
     /// Shared by the drafts since the last registration.
     pub provisional_dictionaries: Mutex<Dictionaries>,
     pub registration: tokio::sync::Mutex<Registration>,
@@ -144,8 +148,8 @@ impl TableEncoder {
             timeout,
             snapshot: Mutex::new(snapshot),
             snapshot_time: Mutex::new(Instant::now()),
-            drop_check_time: Mutex::new(Instant::now()),
-            drop_check_lock: Default::default(),
+            schema_time: Mutex::new(Some(Instant::now())),
+            schema_check_lock: Default::default(),
             provisional_dictionaries: Mutex::default(),
             registration: tokio::sync::Mutex::new(Registration::new()),
             waiting_values: Mutex::default(),
@@ -173,6 +177,7 @@ impl TableEncoder {
     /// Replaces the snapshot if `snapshot`, which is of the same table, is newer.
     pub fn advance_snapshot(&self, snapshot: Arc<TableSnapshot>) {
         *self.snapshot_time.lock() = Instant::now();
+        *self.schema_time.lock() = Some(Instant::now());
         let mut current = self.snapshot.lock();
         if snapshot.header().height > current.header().height {
             *current = snapshot;
@@ -184,8 +189,9 @@ impl TableEncoder {
         LoadRecords::new(&self.client, self.table.id, height, self.timeout)
     }
 
-    pub fn build_sender_config(&self, lane: LaneId, session: SessionId) -> SenderConfig {
+    pub fn build_sender_config(self: &Arc<Self>, lane: LaneId, session: SessionId) -> SenderConfig {
         SenderConfig {
+            encoder: self.clone(),
             client: self.client.clone(),
             table: self.table.id,
             lane,
@@ -268,7 +274,6 @@ impl TableEncoder {
     ) -> Result<PackedBatch, ClientError> {
         self.register_values(self.list_new_values(&draft).await?, &[&draft])
             .await?;
-        self.refresh_drops().await?;
         self.finalize_batch(draft).await
     }
 

@@ -1,8 +1,8 @@
-//! Orders a key's statements after its writes that have timed out or were interrupted. See
+//! Orders a key's statements after its writes that were killed, cancelled or cut off. See
 //! `journal/write-fences.md`.
 //!
 //! A session with unsaved batches has a locked file in `state_dir`. An unlocked file therefore stands for
-//! batches for which no process waits, and the next statement has the ledger void them.
+//! batches for which no process waits, and the next statement has the ledger void them unless they have expired.
 //!
 //! The locks are those of `fcntl`, because a forked child would keep one of `flock` after its parent's death.
 //! A process loses such a lock if it opens and closes the file again, so it recognizes its own by their names.
@@ -11,10 +11,10 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io::{self, ErrorKind},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     process,
     sync::LazyLock,
-    time::Duration,
 };
 
 use futures::future::try_join_all;
@@ -25,16 +25,10 @@ use tallyhouse_ledger_types::{Operation, Rejection, TableId};
 use tempfile::NamedTempFile;
 use tokio::time::Instant;
 
-/// How long a write waits for its fence after it has timed out.
-const FENCE_WAIT: Duration = Duration::from_secs(1);
-/// How long after its creation a marker outlasts a rejected fence. Until then, each statement of the key
-/// sends a fence. A running candidate keeps a batch for 300 s.
-const REJECTED_MARKER_LIFETIME: Duration = Duration::from_secs(3_600);
-
 /// The file of one session's unsaved batches. Dropping it abandons them.
 pub(crate) struct WriteMarker {
     path: PathBuf,
-    _locked_file: File,
+    locked_file: File,
 }
 
 /// Returns the extension of the markers that this process has locked. Containers can have equal process ids.
@@ -51,7 +45,12 @@ fn report_state_error(directory: &Path, error: io::Error) -> ClientError {
 }
 
 impl WriteMarker {
-    pub fn create(connection: &Connection, table: TableId) -> Result<Self, ClientError> {
+    /// No block can save the batches from `final_time_ms` on, by the client's clock.
+    pub fn create(
+        connection: &Connection,
+        table: TableId,
+        final_time_ms: u64,
+    ) -> Result<Self, ClientError> {
         let directory = get_marker_directory(connection);
         let name = format!("{}-{:x}", table.0, rand::random::<u128>());
         let path = directory.join(name).with_extension(get_process_tag());
@@ -60,12 +59,20 @@ impl WriteMarker {
             fs::create_dir_all(&directory)?;
             let file = NamedTempFile::new_in(&directory)?;
             fcntl_lock(file.as_file(), FlockOperation::LockExclusive)?;
+            (file.as_file()).write_all_at(&final_time_ms.to_le_bytes(), 0)?;
             Ok(file.persist(&path)?)
         };
         Ok(Self {
-            _locked_file: create_file().map_err(|x| report_state_error(&directory, x))?,
+            locked_file: create_file().map_err(|x| report_state_error(&directory, x))?,
             path,
         })
+    }
+
+    pub fn set_final_time(&self, final_time_ms: u64) -> Result<(), ClientError> {
+        (self
+            .locked_file
+            .write_all_at(&final_time_ms.to_le_bytes(), 0))
+        .map_err(|error| report_state_error(&self.path, error))
     }
 
     /// Call it once no batch of the session can be saved any more.
@@ -108,9 +115,9 @@ fn list_abandoned_markers(directory: &Path) -> io::Result<BTreeMap<TableId, Vec<
     Ok(markers)
 }
 
-fn is_recent_marker(path: &Path) -> bool {
-    let created_at = fs::metadata(path).and_then(|x| x.modified());
-    created_at.is_ok_and(|x| x.elapsed().unwrap_or_default() < REJECTED_MARKER_LIFETIME)
+/// A marker of an earlier release has none.
+fn read_final_time_ms(path: &Path) -> Option<u64> {
+    Some(u64::from_le_bytes(fs::read(path).ok()?.try_into().ok()?))
 }
 
 fn get_marker_directory(connection: &Connection) -> PathBuf {
@@ -118,14 +125,6 @@ fn get_marker_directory(connection: &Connection) -> PathBuf {
         .state_directory()
         .join(connection.identity().to_string());
     key_directory.join("unsaved-writes")
-}
-
-/// Fences a write to `table` that has just timed out, because statements from another `state_dir` cannot.
-/// Its marker remains, since the fence may not reach a validator.
-pub(crate) async fn fence_timed_out_write(connection: &Connection, table: TableId) {
-    let operations = vec![Operation::FenceWrites { table }];
-    let fence = connection.broadcast_transaction(operations, Instant::now() + FENCE_WAIT);
-    Box::pin(fence).await;
 }
 
 /// Afterwards, each write of this key and `state_dir` that has ended is in every later read, or is
@@ -141,7 +140,12 @@ pub async fn fence_abandoned_writes(
         return Ok(());
     }
     let fences = markers.into_iter().map(|(table, mut paths)| async move {
-            let fence = connection.commit_transaction(vec![Operation::FenceWrites { table }], deadline);
+            let now_ms = connection.clock().now_ms();
+            let is_final = |path: &PathBuf| read_final_time_ms(path).map(|time| time <= now_ms);
+            // Without a fence, the transaction gives a height that has all that was saved of the batches.
+            let needs_fence = paths.iter().any(|path| is_final(path) != Some(true));
+            let operations = Vec::from_iter(needs_fence.then_some(Operation::FenceWrites { table }));
+            let fence = connection.commit_transaction(operations, deadline);
             let (header, result) = fence.await.map_err(|error| {
                 let message = format!(
                     "the statement did not start, because an unconfirmed earlier write of this key could not be voided: {}",
@@ -152,7 +156,7 @@ pub async fn fence_abandoned_writes(
             connection.advance_write_height(header.height)?;
             // Nodes refuse the batches of a key whose fence is rejected, but a new grant admits them again.
             if result.is_err_and(|x| !matches!(x, Rejection::UnknownTable(_))) {
-                paths.retain(|path| !is_recent_marker(path));
+                paths.retain(|path| is_final(path) != Some(false));
             }
             // Another process may have removed them.
             paths.iter().for_each(|path| _ = fs::remove_file(path));

@@ -458,12 +458,10 @@ impl KeyedWriter {
                 SessionId::for_upserts(state.mark.lane, attempts.expires_at_ms, attempts.nonce);
             let config = encoder.build_sender_config(state.mark.lane, id);
             let mut mark = state.mark;
-            mark.advance(
-                mark.lane,
-                &config.sign_batch(mark.get_tip(), batch.clone()).info,
-            )?;
+            mark.advance(mark.lane, &config.describe_batch(mark.get_tip(), &batch).1)?;
             attempts.sent.push((mark, counts));
-            let earlier_count = write.unconfirmed.map_or(0, |(_, count)| count);
+            let earlier_attempts = write.unconfirmed;
+            let earlier_count = earlier_attempts.map_or(0, |(_, count)| count);
             write.unconfirmed = Some((state.history.version, row_count.max(earlier_count)));
             let permit = Arc::new(Semaphore::new(1))
                 .try_acquire_owned()
@@ -491,7 +489,14 @@ impl KeyedWriter {
                 {
                     attempts.needs_barrier = true
                 }
-                Err(BatchFailure { cause, .. }) => return Err(cause),
+                Err(failure) => {
+                    if !failure.is_unconfirmed {
+                        write.unconfirmed = earlier_attempts;
+                    }
+                    if failure.cause.sqlstate != CHANGED_COLUMNS_SQLSTATE {
+                        return Err(failure.cause);
+                    }
+                }
             }
             let max_loss_count = match row_count >= MIN_LARGE_BATCH_ROWS {
                 true => MAX_LARGE_BATCH_LOSSES,
@@ -668,6 +673,7 @@ impl KeyedWriter {
         let mutation = build_mutation(&state.evidence, parts, Some(batch.rows));
         Ok(PackedBatch {
             rows: mutation.pack(&state.table.table.definition.schema),
+            schema: None,
             upsert: Some(upsert),
             ..batch
         })

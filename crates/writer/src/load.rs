@@ -484,15 +484,12 @@ impl Load {
         self.is_registering = value_count > 0;
         let registration = self.encoder.register_values(values, &[]).await;
         registration.inspect_err(|_| self.is_registering = false)?;
-        let schema = self.encoder.apply_known_drops();
         let batch = self.encoder.finalize_batch(draft).await?;
         self.is_registering = false;
         self.held.pop_front();
         self.unsaved_value_counts.insert(first_row, value_count);
-        // The batch can wait for minutes behind the others of the load.
-        let revision = (self.encoder.clone()).clear_later_drops(batch.clone(), schema);
         let permit = permit.map_err(ClientError::unavailable)?;
-        let outcome = (self.senders[0].1).queue_batch(batch, Some(revision.boxed()), permit);
+        let outcome = (self.senders[0].1).send_batch(batch, permit);
         self.outcomes
             .push(outcome.map(|outcome| (rows, outcome)).boxed());
         *self

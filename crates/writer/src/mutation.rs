@@ -45,7 +45,7 @@ pub struct SelectedRows {
 
 /// Leaves room in a batch for the revisions.
 const MAX_RETRACTION_BYTES: usize = MAX_BATCH_BYTES / 2;
-/// For how long after the statement's deadline a node can still save its batches.
+/// For how long after the statement's deadline its sessions last.
 const SESSION_MARGIN_MS: u64 = 60_000;
 const MAX_TIMEOUT_MS: u128 = 86_400_000;
 
@@ -231,6 +231,7 @@ pub async fn save_mutation(
         + SESSION_MARGIN_MS;
     let (mut senders, mut outcomes) = (BTreeMap::new(), Vec::new());
     let permits = Arc::new(Semaphore::new(batches.len()));
+    let schema_version = selected.table.table.definition.get_schema_version();
     for RetractionBatch {
         lane_index,
         parts,
@@ -248,6 +249,8 @@ pub async fn save_mutation(
         let segments = BTreeSet::from_iter(parts.iter().map(|part| part.segment));
         let mutation = build_mutation(&selected.evidence, parts, revisions);
         let batch = PackedBatch {
+            schema: None,
+            schema_version,
             position: None,
             upsert: None,
             rows: mutation.pack(encoder.stored_schema()),

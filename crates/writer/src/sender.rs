@@ -1,5 +1,7 @@
 //! One write session: signing, pipelining and resending the batches of one lane.
 
+mod preconditions;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::Range,
@@ -12,13 +14,15 @@ use std::{
 
 use futures::{
     FutureExt, StreamExt,
-    future::{BoxFuture, OptionFuture, abortable},
+    future::{BoxFuture, abortable},
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
 use tallyhouse_client_types::ClientError;
 use tallyhouse_connection::{Connection, READ_HEDGE_DELAY};
-use tallyhouse_ledger_types::{BatchInfo, FeedLink, Lane, LaneId, SessionId, SessionTip, TableId};
+use tallyhouse_ledger_types::{
+    BatchInfo, BatchPreconditions, FeedLink, Lane, LaneId, SessionId, SessionTip, TableId,
+};
 use tallyhouse_primitives::{ClusterId, Digest, NodeId, Signature};
 use tallyhouse_rpc::{
     ErrorCause, ErrorKind, RpcError, compute_link_time, compute_max_transfer_time,
@@ -27,15 +31,17 @@ use tallyhouse_rpc::{
         ingest::{Batch, GetReceipt, SubmitBatches},
     },
 };
+use tallyhouse_schema::TableSchema;
 use tallyhouse_storage::MAX_BATCH_BYTES;
 use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, timeout_at},
 };
 
+use self::preconditions::PendingChecks;
 use crate::{
-    encoder::PackedBatch,
-    fence::{WriteMarker, fence_timed_out_write},
+    encoder::{PackedBatch, TableEncoder},
+    fence::WriteMarker,
     outcome::{BatchFailure, BatchOutcome, BatchReceipt},
     receipt::{
         ProvenSession, SessionMark, fetch_receipt, fetch_recent_receipt, fetch_skipped_receipts,
@@ -104,6 +110,7 @@ const BULK_PACING: Pacing = Pacing {
 
 #[derive(Clone)]
 pub(crate) struct SenderConfig {
+    pub encoder: Arc<TableEncoder>,
     pub client: Arc<Connection>,
     pub table: TableId,
     pub lane: LaneId,
@@ -119,8 +126,9 @@ pub(crate) struct SenderConfig {
 }
 
 impl SenderConfig {
-    /// Signs `batch` as the one that follows `tip`.
-    pub fn sign_batch(&self, tip: SessionTip, batch: PackedBatch) -> Batch {
+    /// Returns the salt and the description of `batch` as the one that follows `tip`, without a fence count or
+    /// an expiry.
+    pub fn describe_batch(&self, tip: SessionTip, batch: &PackedBatch) -> ([u8; 32], BatchInfo) {
         let SenderConfig {
             client,
             table,
@@ -141,15 +149,14 @@ impl SenderConfig {
             upsert: batch.upsert,
             sequence,
             content_digest: Batch::compute_content_digest(&salt, &batch.rows),
+            preconditions: BatchPreconditions {
+                schema_version: batch.schema_version,
+                expires_at_ms: None,
+            },
             fence_count: 0,
             row_count: batch.row_count,
         };
-        Batch {
-            info,
-            salt,
-            rows: batch.rows,
-            signature: self.sign_info(&info),
-        }
+        (salt, info)
     }
 
     fn sign_info(&self, info: &BatchInfo) -> Signature {
@@ -163,15 +170,13 @@ impl SenderConfig {
     }
 }
 
-/// Returns the rows that replace those of a batch, if any.
-type Revision = BoxFuture<'static, Result<Option<PackedBatch>, ClientError>>;
-
 /// Released when its batch is saved or has failed.
 type Permit = Box<dyn Send + Sync>;
 
 struct Request {
     batch: PackedBatch,
-    revision: Option<Revision>,
+    /// That of its statement, if it has one.
+    deadline: Option<Instant>,
     reply: oneshot::Sender<BatchOutcome>,
     permit: Permit,
 }
@@ -186,19 +191,8 @@ pub(crate) struct BatchSender {
 
 /// Whether a write has ended while its batch is still queued in a session.
 struct Abandonment {
-    client: Arc<Connection>,
-    table: TableId,
+    config: SenderConfig,
     is_abandoned: AtomicBool,
-    /// The batches of one statement share their deadline, and one fence.
-    fenced_deadline: Mutex<Option<Instant>>,
-}
-
-impl Abandonment {
-    async fn fence_once(&self, deadline: Instant) {
-        if self.fenced_deadline.lock().replace(deadline) != Some(deadline) {
-            fence_timed_out_write(&self.client, self.table).await;
-        }
-    }
 }
 
 /// Abandons a batch if it is dropped before the batch has an outcome.
@@ -215,7 +209,9 @@ impl Drop for AbandonmentGuard {
         if let Some(abandonment) = &self.0 {
             abandonment.is_abandoned.store(true, Ordering::SeqCst);
             // The session's own marker stays locked while its task runs.
-            _ = WriteMarker::create(&abandonment.client, abandonment.table);
+            let config = &abandonment.config;
+            let final_time_ms = config.compute_final_time_ms(Instant::now() + config.timeout);
+            _ = WriteMarker::create(&config.client, config.table, final_time_ms);
         }
     }
 }
@@ -230,10 +226,8 @@ impl BatchSender {
     pub fn continue_session(config: SenderConfig, mark: SessionMark, min_height: u64) -> Self {
         let (requests, receiver) = mpsc::unbounded_channel();
         let abandonment = Arc::new(Abandonment {
-            client: config.client.clone(),
-            table: config.table,
+            config: config.clone(),
             is_abandoned: AtomicBool::new(false),
-            fenced_deadline: Mutex::default(),
         });
         let task = SessionTask::new(config, mark, min_height);
         let last_errors = task.last_errors.clone();
@@ -259,11 +253,10 @@ impl BatchSender {
         self.queue_batch(batch, None, permit)
     }
 
-    /// As [`Self::send_batch`]. The session runs `revision` just before it signs the batch.
-    pub fn queue_batch<P: Send + Sync + 'static>(
+    fn queue_batch<P: Send + Sync + 'static>(
         &self,
         batch: PackedBatch,
-        revision: Option<Revision>,
+        deadline: Option<Instant>,
         permit: P,
     ) -> impl Future<Output = BatchOutcome> + use<P> {
         let (reply, outcome) = oneshot::channel();
@@ -271,7 +264,7 @@ impl BatchSender {
             .requests
             .send(Request {
                 batch,
-                revision,
+                deadline,
                 reply,
                 permit: Box::new(permit),
             })
@@ -289,8 +282,7 @@ impl BatchSender {
         })
     }
 
-    /// As [`Self::send_batch`]. At `deadline` the batch is fenced and reported as unconfirmed. Poll all
-    /// batches of a statement together, or the session signs the others again.
+    /// As [`Self::send_batch`]. No block saves the batch once the future has failed after `deadline`.
     pub fn send_batch_until<P: Send + Sync + 'static>(
         &self,
         batch: PackedBatch,
@@ -299,13 +291,16 @@ impl BatchSender {
     ) -> impl Future<Output = BatchOutcome> + use<P> {
         let last_errors = self.last_errors.clone();
         let timeout = Duration::from_millis((deadline - Instant::now()).as_millis() as u64);
-        let (abandonment, outcome) = (self.abandonment.clone(), self.send_batch(batch, permit));
+        let abandonment = self.abandonment.clone();
+        let outcome = self.queue_batch(batch, Some(deadline), permit);
         async move {
-            if let Ok(outcome) = timeout_at(deadline, outcome).await {
+            let final_time = abandonment.config.compute_final_time(deadline);
+            if let Ok(outcome) = timeout_at(final_time, outcome).await {
+                // The session has given this batch's sequence to another.
+                (abandonment.is_abandoned).fetch_or(outcome.is_err(), Ordering::SeqCst);
                 return outcome;
             }
             let cause = last_errors.lock().report_timeout(timeout);
-            abandonment.fence_once(deadline).await;
             Err(BatchFailure {
                 cause,
                 is_unconfirmed: true,
@@ -317,14 +312,24 @@ impl BatchSender {
 
 struct UnsavedBatch {
     batch: Batch,
+    /// See [`PackedBatch::schema`].
+    schema: Option<Arc<TableSchema>>,
+    /// That of its statement, if it has one.
+    deadline: Option<Instant>,
+    /// The deadline from which its expiry derives. Without one, it is not ready to be sent.
+    signed_deadline: Option<Instant>,
     reply: oneshot::Sender<BatchOutcome>,
     _permit: Permit,
     slot: Option<WindowSlot>,
 }
 
 enum Event {
-    /// The congestion window, if any, has room for the `waiting` request, whose revision has this result.
-    Slot(Option<WindowSlot>, Result<Option<PackedBatch>, ClientError>),
+    /// The congestion window has room for the `waiting` request.
+    Slot(WindowSlot),
+    /// The ends of [`PendingChecks`].
+    State(Option<Box<ProvenSession>>),
+    Schema(Result<(), ClientError>),
+    Fence,
     /// A receipt, after those of the blocks that it skips.
     Receipt(Result<(Vec<ProvenSession>, Box<ProvenSession>), ClientError>),
     /// Whether `node`, the recipient in `epoch`, has answered with a recent header.
@@ -358,8 +363,9 @@ struct SessionTask {
     unsaved: VecDeque<UnsavedBatch>,
     /// Set while a batch that has been sent is unsaved.
     marker: Option<WriteMarker>,
-    /// The next batch, while it waits for the congestion window or its revision.
+    /// The next batch, while it waits for the congestion window.
     waiting: Option<Request>,
+    checks: PendingChecks,
     sequencer_failure_count: u32,
     /// The position of the recipient among the candidates, counted from the sequencer.
     recipient_offset: usize,
@@ -404,6 +410,7 @@ impl SessionTask {
             unsaved: VecDeque::new(),
             marker: None,
             waiting: None,
+            checks: PendingChecks::default(),
             sequencer_failure_count: 0,
             recipient_offset: 0,
             partial_broadcast_end: None,
@@ -448,11 +455,11 @@ impl SessionTask {
         // A saved batch that conflicts with the first unsaved one excludes all of them for good.
         let has_conflict =
             self.conflict_height.is_some() || cause.cause == Some(ErrorCause::RowRetracted);
-        if let Some(marker) = self.marker.take().filter(|_| has_conflict) {
+        let is_void = self.list_void_batches();
+        if let Some(marker) =
+            (self.marker.take()).filter(|_| has_conflict || !is_void.contains(&false))
+        {
             marker.remove();
-        } else if self.mark.next_sequence < self.sent_end && Instant::now() >= self.deadline {
-            let SenderConfig { client, table, .. } = &self.config;
-            fence_timed_out_write(client, *table).await;
         }
         let fail = |reply: oneshot::Sender<_>, is_unconfirmed| {
             let _ = reply.send(Err(BatchFailure {
@@ -465,8 +472,8 @@ impl SessionTask {
             .into_iter()
             .for_each(|(.., reply)| fail(reply, true));
         // No refusal invalidates a signed batch, so any node that it was sent to can still save it.
-        for UnsavedBatch { batch, reply, .. } in self.unsaved {
-            fail(reply, batch.info.sequence < self.sent_end);
+        for (UnsavedBatch { batch, reply, .. }, is_void) in self.unsaved.into_iter().zip(is_void) {
+            fail(reply, batch.info.sequence < self.sent_end && !is_void);
         }
         if let Some(request) = self.waiting {
             fail(request.reply, false);
@@ -529,47 +536,37 @@ impl SessionTask {
         }
     }
 
-    fn admit_request(&mut self, mut request: Request) {
-        let (window, revision) = (self.config.window.clone(), request.revision.take());
-        if window.is_none() && revision.is_none() {
-            return self.sign_batch(request, None);
-        }
-        // A stream's first batch needs the state of its lane too, so both round trips overlap.
-        if window.is_none() && self.proven.is_none() && !self.is_fetching {
-            self.min_height = self.min_height.max(request.batch.min_height);
-            self.start_fetch();
-        }
-        self.waiting = Some(request);
-        let wait_for_slot = async {
-            let mut slot = OptionFuture::from(window.map(|x| x.acquire_slot())).await;
-            let result = OptionFuture::from(revision).await.unwrap_or(Ok(None));
-            slot.iter_mut().for_each(WindowSlot::restart_timer);
-            Event::Slot(slot, result)
+    fn admit_request(&mut self, request: Request) {
+        let Some(window) = self.config.window.clone() else {
+            return self.add_batch(request, None);
         };
-        self.calls.push(wait_for_slot.boxed());
+        self.waiting = Some(request);
+        (self.calls).push(window.acquire_slot().map(Event::Slot).boxed());
     }
 
-    fn sign_batch(
-        &mut self,
-        Request {
-            batch,
-            reply,
-            permit,
-            ..
-        }: Request,
-        slot: Option<WindowSlot>,
-    ) {
+    fn add_batch(&mut self, request: Request, slot: Option<WindowSlot>) {
+        let batch = request.batch;
         if self.unsaved.is_empty() {
             self.restart_timers();
         }
+        // A statement does not inherit the timeout of an earlier one.
+        self.deadline = self.deadline.max(request.deadline.unwrap_or(self.deadline));
         let last_batch = self.unsaved.back().map(|entry| &entry.batch.info);
         let tip = last_batch.map_or(self.mark.get_tip(), SessionTip::from_last_batch);
         self.min_height = self.min_height.max(batch.min_height);
-        let batch = self.config.sign_batch(tip, batch);
+        let (salt, info) = self.config.describe_batch(tip, &batch);
         self.unsaved.push_back(UnsavedBatch {
-            batch,
-            reply,
-            _permit: permit,
+            batch: Batch {
+                info,
+                salt,
+                rows: batch.rows,
+                signature: Signature([0; 64]),
+            },
+            schema: batch.schema,
+            deadline: request.deadline,
+            signed_deadline: None,
+            reply: request.reply,
+            _permit: request.permit,
             slot,
         });
     }
@@ -600,7 +597,10 @@ impl SessionTask {
         if self.unverified.is_empty() || is_catching_up {
             return Ok(());
         }
-        if !self.config.compares_content {
+        // Another process of a load may have saved the rows with other dropped columns.
+        let is_altered = self.config.window.is_some()
+            && proven.get_head()?.schema_digest != self.config.encoder.table.head.schema_digest;
+        if !self.config.compares_content || is_altered {
             self.mark.batches_digest = proven.mark.batches_digest;
         }
         if self.mark != proven.mark {
@@ -629,58 +629,24 @@ impl SessionTask {
         Ok(())
     }
 
-    /// Signs the unsaved batches again that a fence has voided. Those that nobody waits for are dropped, and
-    /// later ones take their sequences.
-    fn renew_signatures(&mut self, fence_count: u64) -> Result<(), ClientError> {
-        let is_void = |entry: &UnsavedBatch| entry.batch.info.fence_count < fence_count;
-        let unsaved_count = self.unsaved.len();
-        self.unsaved
-            .retain(|entry| !(is_void(entry) && entry.reply.is_closed()));
-        // Another run of a load or a feed has the same batch at each sequence.
-        if self.unsaved.len() < unsaved_count
-            && self.config.session.expires_at_ms == SessionId::NEVER_EXPIRES
-        {
-            return Err(ClientError::unavailable("the write was cancelled"));
-        }
-        for (entry, sequence) in self.unsaved.iter_mut().zip(self.mark.next_sequence..) {
-            if is_void(entry) {
-                let Batch {
-                    info, signature, ..
-                } = &mut entry.batch;
-                (info.fence_count, info.sequence) = (fence_count, sequence);
-                *signature = self.config.sign_info(info);
-            }
-        }
-        Ok(())
-    }
-
     /// Starts the calls that are due, and returns the time at which the next one may be.
     fn start_calls(&mut self) -> Result<Instant, ClientError> {
         let now = Instant::now();
         if self.unsaved.is_empty() {
             return Ok(now);
         }
-        if now >= self.deadline {
-            return Err(self.last_errors.lock().report_timeout(self.config.timeout));
-        }
         if !self.is_fetching {
             self.start_fetch();
         }
-        let Some((lane, fence_count)) = self
+        let (can_send, update_time) = self.update_batches()?;
+        let Some(lane) = self
             .proven
             .as_ref()
-            .map(|x| (x.lane.clone(), x.fence_count))
+            .filter(|_| can_send)
+            .map(|x| x.lane.clone())
         else {
-            return Ok(self.deadline);
+            return Ok(update_time);
         };
-        self.renew_signatures(fence_count)?;
-        if self.unsaved.is_empty() {
-            self.marker.take().into_iter().for_each(WriteMarker::remove);
-            return Ok(now);
-        }
-        if self.marker.is_none() {
-            self.marker = Some(WriteMarker::create(&self.config.client, self.config.table)?);
-        }
         let saved_count = self.mark.next_sequence;
         // The candidates of an idle stream lane probe its sequencer only once they have a batch.
         let is_unanswered = self.is_submitting && self.accepted_end <= saved_count;
@@ -719,8 +685,7 @@ impl SessionTask {
             self.next_probe_time = now + self.get_pacing().probe_interval;
             self.start_probe(self.get_recipient(&lane), lane.epoch);
         }
-        let mut wake_time =
-            (self.deadline.min(self.get_broadcast_time())).min(self.next_probe_time);
+        let mut wake_time = (update_time.min(self.get_broadcast_time())).min(self.next_probe_time);
         let start = self.accepted_end.max(saved_count);
         if !self.is_submitting
             && start < saved_count + self.unsaved.len() as u64
@@ -805,29 +770,27 @@ impl SessionTask {
         }));
     }
 
+    fn build_receipt_request(&self) -> GetReceipt {
+        let (config, proven) = (&self.config, self.proven.as_ref());
+        GetReceipt {
+            table: config.table,
+            lane: config.lane,
+            writer: config.client.identity(),
+            session: config.session,
+            saved_count: self.mark.next_sequence,
+            epoch: proven.map_or(0, |proven| proven.lane.epoch),
+            fence_count: proven.map_or(0, |proven| proven.fence_count),
+            // A later batch can raise `self.min_height` above the block that saved an earlier one.
+            min_height: proven.map_or(self.min_height, |proven| proven.header.height),
+            wait_ms: self.get_pacing().receipt_wait.as_millis() as u32,
+        }
+    }
+
     fn start_fetch(&mut self) {
-        let SenderConfig {
-            client,
-            table,
-            lane,
-            session,
-            ..
-        } = self.config.clone();
+        let (client, request) = (self.config.client.clone(), self.build_receipt_request());
         let catch_up_timestamp_ms = self.catch_up_timestamp_ms.take();
         let (pacing, max_batch_count) = (self.get_pacing(), self.get_max_unsaved_count());
-        let proven_height = self.proven.as_ref().map(|proven| proven.header.height);
-        let request = GetReceipt {
-            table,
-            lane,
-            writer: client.identity(),
-            session,
-            saved_count: self.mark.next_sequence,
-            epoch: self.proven.as_ref().map_or(0, |proven| proven.lane.epoch),
-            fence_count: self.proven.as_ref().map_or(0, |proven| proven.fence_count),
-            // A later batch can raise `self.min_height` above the block that saved an earlier one.
-            min_height: proven_height.unwrap_or(self.min_height),
-            wait_ms: pacing.receipt_wait.as_millis() as u32,
-        };
+        let is_first = self.proven.is_none();
         let latest_request = GetReceipt {
             wait_ms: 0,
             ..request
@@ -843,7 +806,7 @@ impl SessionTask {
                     fetch_skipped_receipts(&client, request, hedge_delay, &latest, max_batch_count)
                         .await;
                 latest
-            } else if proven_height.is_some() {
+            } else if !is_first {
                 fetch_receipt(&client, request, hedge_delay).await?
             } else {
                 fetch_receipt(&client, latest_request, READ_HEDGE_DELAY).await?
@@ -929,19 +892,23 @@ impl SessionTask {
     }
 
     fn handle_event(&mut self, event: Event) -> Result<(), ClientError> {
-        let current_epoch = self.proven.as_ref().map(|proven| proven.lane.epoch);
         match event {
-            Event::Slot(slot, revised_batch) => {
-                // The revision has timed out in place of the session, whose sent batches need a fence.
-                let revised_batch =
-                    revised_batch.inspect_err(|_| self.deadline = Instant::now())?;
-                if let Some(mut request) = self.waiting.take() {
-                    // Another process of the load may have saved the earlier rows.
-                    self.config.compares_content &= revised_batch.is_none();
-                    request.batch = revised_batch.unwrap_or(request.batch);
-                    self.sign_batch(request, slot);
+            Event::Slot(slot) => {
+                if let Some(request) = self.waiting.take() {
+                    self.add_batch(request, Some(slot));
                 }
             }
+            Event::State(proven) => {
+                self.checks.is_reading_state = false;
+                proven.map_or(Ok(()), |x| self.record_receipt(Vec::new(), x))?;
+            }
+            Event::Schema(Err(error)) if !error.is_retryable() => return Err(error),
+            Event::Schema(result) => {
+                self.checks.is_reading_schema = false;
+                let last_error = &mut self.last_errors.lock().receipt;
+                *last_error = result.err().or(last_error.take());
+            }
+            Event::Fence => self.checks.is_fencing = false,
             Event::Probe {
                 node,
                 epoch,
@@ -958,34 +925,8 @@ impl SessionTask {
                 (self.is_fetching, self.last_errors.lock().receipt) = (false, Some(error))
             }
             Event::Receipt(Ok((skipped, proven))) => {
-                let has_new_fence =
-                    (self.proven.as_ref()).is_some_and(|x| x.fence_count < proven.fence_count);
-                // The fence's sender may have removed the marker, so the batches get a new one with
-                // their new signatures.
-                if let Some(marker) = self.marker.take_if(|_| has_new_fence) {
-                    marker.remove();
-                }
-                for receipt in skipped {
-                    self.proven = Some(Box::new(receipt));
-                    self.report_saved_batches()?;
-                }
-                proven.get_head()?;
-                self.record_receipt_age(&proven);
-                if current_epoch != Some(proven.lane.epoch) || has_new_fence {
-                    (
-                        self.accepted_end,
-                        self.is_submitting,
-                        self.sequencer_failure_count,
-                    ) = (0, false, 0);
-                    (self.submitted_end, self.recipient_offset) = (0, 0);
-                    self.uploads.release_broadcasts();
-                    (self.next_submission_time, self.last_broadcast_time) = (Instant::now(), None);
-                    self.restart_sequencer_timers();
-                    let slots = self.unsaved.iter_mut().flat_map(|entry| &mut entry.slot);
-                    slots.for_each(WindowSlot::restart_timer);
-                }
-                self.min_height = self.min_height.max(proven.header.height);
-                (self.is_fetching, self.proven) = (false, Some(proven));
+                self.is_fetching = false;
+                self.record_receipt(skipped, proven)?;
             }
             Event::Submission {
                 upload_id,
@@ -1010,6 +951,49 @@ impl SessionTask {
                 }
             }
         }
+        Ok(())
+    }
+
+    /// `skipped` are those of earlier blocks.
+    fn record_receipt(
+        &mut self,
+        skipped: Vec<ProvenSession>,
+        proven: Box<ProvenSession>,
+    ) -> Result<(), ClientError> {
+        let height = self.proven.as_ref().map_or(0, |x| x.header.height);
+        // A read of the latest state has overtaken it.
+        if proven.header.height < height {
+            return Ok(());
+        }
+        let current_epoch = self.proven.as_ref().map(|proven| proven.lane.epoch);
+        let has_new_fence =
+            (self.proven.as_ref()).is_some_and(|x| x.fence_count < proven.fence_count);
+        // The fence's sender may have removed the marker, so the batches get a new one with
+        // their new signatures.
+        if let Some(marker) = self.marker.take_if(|_| has_new_fence) {
+            marker.remove();
+        }
+        for receipt in skipped.into_iter().filter(|x| x.header.height >= height) {
+            self.proven = Some(Box::new(receipt));
+            self.report_saved_batches()?;
+        }
+        (self.config.encoder).record_head(proven.header.height, proven.get_head()?);
+        self.record_receipt_age(&proven);
+        if current_epoch != Some(proven.lane.epoch) || has_new_fence {
+            (
+                self.accepted_end,
+                self.is_submitting,
+                self.sequencer_failure_count,
+            ) = (0, false, 0);
+            (self.submitted_end, self.recipient_offset) = (0, 0);
+            self.uploads.release_broadcasts();
+            (self.next_submission_time, self.last_broadcast_time) = (Instant::now(), None);
+            self.restart_sequencer_timers();
+            let slots = self.unsaved.iter_mut().flat_map(|entry| &mut entry.slot);
+            slots.for_each(WindowSlot::restart_timer);
+        }
+        self.min_height = self.min_height.max(proven.header.height);
+        self.proven = Some(proven);
         Ok(())
     }
 

@@ -421,7 +421,7 @@ impl TableWriter {
         }
         let all_drafts = Vec::from_iter(drafts.iter().map(|(_, _, draft)| draft));
         wait_before_sending(deadline, self.encoder.register_values(values, &all_drafts)).await??;
-        let (schema, mut packed) = (self.encoder.apply_known_drops(), Vec::new());
+        let mut packed = Vec::new();
         for (is_late, indexes, draft) in drafts {
             packed.push((is_late, indexes, self.encoder.finalize_batch(draft).await?));
         }
@@ -455,15 +455,7 @@ impl TableWriter {
                     .sender
                     .send_batch_until(batch, permit, deadline)
                     .boxed(),
-                None => {
-                    self.encoder.prefetch_drops();
-                    let revision =
-                        (self.encoder.clone()).clear_later_drops(batch.clone(), schema.clone());
-                    (session
-                        .sender
-                        .queue_batch(batch, Some(revision.boxed()), permit))
-                    .boxed()
-                }
+                None => session.sender.send_batch(batch, permit).boxed(),
             });
         }
         Ok(pending)

@@ -202,6 +202,7 @@ async fn mutated_requests_leave_the_nodes_intact() {
         writer,
         session: id,
         sequence: 0,
+        preconditions: Default::default(),
         fence_count: 0,
         content_digest,
         row_count: 1,

@@ -82,6 +82,7 @@ impl Fixture {
                 nonce: [0; 16],
             },
             sequence: lane.row_count,
+            preconditions: Default::default(),
             fence_count: 0,
             content_digest: Default::default(),
             row_count: 1,

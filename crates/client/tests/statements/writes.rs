@@ -551,12 +551,10 @@ async fn the_timeout_of_an_insert_covers_all_its_steps() {
     network.run_until(tokio::time::sleep(timeout / 2)).await;
     network.lock_faults().isolated_nodes.clear();
     let error = network.run_until(insert).await.unwrap().unwrap_err();
-    assert!(start.elapsed() < timeout + Duration::from_millis(500));
+    // The batch expires 500 ms later, and the next block shows that.
+    assert!(start.elapsed() < timeout + Duration::from_millis(1_600));
     assert!(error.message.contains("the disk is full"), "{error}");
-    assert!(
-        error.message.ends_with("may or may not be saved"),
-        "{error}"
-    );
+    assert!(error.message.ends_with("no rows were saved"), "{error}");
 }
 
 /// Starts a load in which each row has a new dimension value, and cancels it after `duration`.

@@ -1,26 +1,21 @@
 //! Executing transactions, and ordering reads after them.
 
-use std::{collections::BTreeSet, future::pending, time::Duration};
+use std::time::Duration;
 
-use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use tallyhouse_client_types::{CHAIN_CONFLICT_SQLSTATE, ClientError, ErrorKind};
 use tallyhouse_ledger_types::{
     Header, OUTCOME_RETENTION_MS, Operation, Outcome, Record, Rejection, StateQuery, StateReader,
     StatementOrder, Transaction, TransactionId,
 };
-use tallyhouse_primitives::{NodeId, codec};
+use tallyhouse_primitives::codec;
 use tallyhouse_rpc::{
     compute_link_time,
     messages::{chain::SubmitRecord, state::HeaderChoice},
 };
 use tokio::time::Instant;
 
-use crate::{
-    Connection,
-    connection::{CALL_TIMEOUT, RESUBMIT_INTERVAL},
-    retry_until,
-};
+use crate::{Connection, connection::RESUBMIT_INTERVAL, retry_until};
 
 const MAX_TRANSACTION_LIFETIME: Duration = Duration::from_secs(300);
 
@@ -146,34 +141,6 @@ impl Connection {
                 (header, Some(outcome)) => return Ok((header, outcome.result)),
                 (header, None) => chain_time_ms = header.timestamp_ms,
             }
-        }
-    }
-
-    /// Sends a transaction that is valid for [`MAX_TRANSACTION_LIFETIME`] to all validators at once, and
-    /// waits until `deadline` for it. Hedging could spend that time on the validators that are down.
-    pub async fn broadcast_transaction(&self, operations: Vec<Operation>, deadline: Instant) {
-        let expires_at_ms = self.clock().now_ms() + MAX_TRANSACTION_LIFETIME.as_millis() as u64;
-        let signed = self.sign(Transaction {
-            nonce: rand::random(),
-            order: None,
-            expires_at_ms,
-            operations,
-        });
-        let id = TransactionId::compute(&signed);
-        let (request, membership) = (
-            SubmitRecord(Record::Transaction(signed)),
-            self.get_membership(),
-        );
-        // A node that is not a validator may reach one that this process cannot.
-        let mut nodes = BTreeSet::from_iter(self.get_read_nodes());
-        nodes.extend(
-            (membership.list_voting_clusters()).map(|(cluster, _)| NodeId { cluster, index: 0 }),
-        );
-        let submit = |node| self.pool().call(node, &request, CALL_TIMEOUT);
-        let submissions = join_all(nodes.into_iter().map(submit)).then(|_| pending());
-        tokio::select! {
-            _ = self.wait_for_outcome(id, expires_at_ms, deadline) => {}
-            never = submissions => never,
         }
     }
 

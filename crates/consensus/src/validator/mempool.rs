@@ -6,10 +6,7 @@ use std::{
 };
 
 use rand::seq::IteratorRandom;
-use tallyhouse_ledger::is_write_fence;
-use tallyhouse_ledger_types::{
-    MAX_BLOCK_RECORDS, MAX_TRANSACTION_LIFETIME_MS, Membership, Record, RecordSource, ValidatorSet,
-};
+use tallyhouse_ledger_types::{MAX_BLOCK_RECORDS, Membership, Record, RecordSource, ValidatorSet};
 use tallyhouse_primitives::{ClusterId, Digest, codec};
 use tallyhouse_rpc::RpcError;
 
@@ -28,8 +25,6 @@ const MAX_BROADCAST_BYTES: usize = 4 << 10;
 /// A conservative estimate of a validator's outbound bandwidth: 400 Mbit/s.
 const BROADCAST_BYTES_PER_MS: usize = 50_000;
 const LIFETIME_MS: u64 = 20_000;
-/// A write fence that is pending for this long is announced, since a peer may have missed its broadcast.
-const FENCE_ANNOUNCEMENT_AGE_MS: u64 = 1_000;
 /// A rejected record stays this long, since a record that it depends on may be in transit.
 const REJECTION_GRACE_MS: u64 = 2_000;
 /// A resubmitted record is broadcast again at most this often.
@@ -66,14 +61,6 @@ impl CheckedRecord {
             is_announced: is_user && byte_count > MAX_BROADCAST_BYTES,
             cost_bytes: byte_count.max(MIN_COST_BYTES),
         })
-    }
-
-    /// The writer of a fence may have exited, so nobody resubmits it after an outage.
-    fn get_lifetime_ms(&self) -> u64 {
-        match is_write_fence(&self.record) {
-            true => MAX_TRANSACTION_LIFETIME_MS,
-            false => LIFETIME_MS,
-        }
     }
 }
 
@@ -213,13 +200,6 @@ impl Mempool {
             .sample(&mut rand::rng(), max_count)
     }
 
-    pub fn sample_delayed_fences(&self, max_count: usize, now_ms: u64) -> Vec<Digest> {
-        let is_delayed = |x: &&Pending| now_ms >= x.received_at_ms + FENCE_ANNOUNCEMENT_AGE_MS;
-        (self.pending.values().filter(is_delayed))
-            .filter_map(|x| is_write_fence(&x.entry.record).then_some(x.entry.digest))
-            .sample(&mut rand::rng(), max_count)
-    }
-
     /// See [`Announcements::schedule_fetches`].
     pub fn schedule_fetches(
         &mut self,
@@ -286,7 +266,7 @@ impl Mempool {
             byte_count <= FINALIZED_BUDGET_BYTES && now_ms <= finalized_at_ms + LIFETIME_MS
         });
         self.remove_records(now_ms, |entry, age_ms| {
-            finalized.contains(&entry.digest) || age_ms > entry.get_lifetime_ms()
+            finalized.contains(&entry.digest) || age_ms > LIFETIME_MS
         });
     }
 
@@ -315,7 +295,7 @@ impl Mempool {
 #[cfg(test)]
 pub(super) mod tests {
     use tallyhouse_ledger::testing::{TestChain, derive_user_key};
-    use tallyhouse_ledger_types::{BatchInfo, LaneId, Operation, SessionId, TableId, Transaction};
+    use tallyhouse_ledger_types::{BatchInfo, LaneId, SessionId, Transaction};
     use tallyhouse_primitives::{Identity, Signature, Signed};
     use tallyhouse_schema::{Column, DataType, DayRange, Role, TableSchema};
 
@@ -386,6 +366,7 @@ pub(super) mod tests {
                 nonce: [0; 16],
             },
             sequence,
+            preconditions: Default::default(),
             fence_count: 0,
             content_digest: Digest::default(),
             row_count: 1,
@@ -418,19 +399,6 @@ pub(super) mod tests {
         assert_eq!(mempool.insert_record(newcomer.clone(), 1), Ok(true));
         assert_eq!(mempool.class_cost_bytes, [0, CLASS_BUDGET_BYTES]);
         assert_eq!(select_records(&mempool)[user_count].digest, newcomer.digest);
-    }
-
-    #[test]
-    fn fence_outlasts_the_first_block_after_an_outage_of_5_minutes() {
-        let operations = vec![Operation::FenceWrites { table: TableId(0) }];
-        let signed = TestChain::new(4, 1).sign_transaction(&derive_user_key(0), operations);
-        let fence = CheckedRecord::new(Record::Transaction(signed), Digest::default(), 0);
-        let mut mempool = Mempool::default();
-        mempool.insert_record(fence.clone(), 0).unwrap();
-        mempool.remove_finalized(&HashSet::new(), 300_000);
-        assert!(mempool.contains(&fence.digest));
-        mempool.remove_finalized(&HashSet::new(), MAX_TRANSACTION_LIFETIME_MS + 1);
-        assert!(!mempool.contains(&fence.digest));
     }
 
     #[test]

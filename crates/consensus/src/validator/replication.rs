@@ -1,5 +1,4 @@
 //! Replicates large records. Only their digests cross the mesh, where their bytes would delay votes.
-//! Write fences that no block has included take the same path to restarted validators.
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
@@ -25,14 +24,11 @@ const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(250);
 /// The mesh drops messages, and a restarted peer has lost those that it received.
 const REANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_REANNOUNCED_RECORDS: usize = 32;
-/// A restarted peer needs the fences before it leads its first views.
-const FENCE_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
-const MAX_ANNOUNCED_FENCES: usize = 128;
 
-/// Announces this validator's large records and delayed fences, and fetches those that peers announce.
+/// Announces this validator's large records, and fetches those that peers announce.
 pub(super) async fn replicate_records(validator: Arc<Validator>, mesh: Arc<Mesh>, pool: Pool) {
     let (mut fetches, mut busy_peers) = (JoinSet::new(), HashSet::new());
-    let (mut reannounced_at, mut fences_announced_at) = (Instant::now(), Instant::now());
+    let mut reannounced_at = Instant::now();
     loop {
         tokio::select! {
             _ = timeout(MAX_ROUND_INTERVAL, validator.replication_change.notified()) => {}
@@ -51,10 +47,6 @@ pub(super) async fn replicate_records(validator: Arc<Validator>, mesh: Arc<Mesh>
             digests.extend(mempool.sample_announced(MAX_REANNOUNCED_RECORDS));
         }
         let now_ms = validator.node.get_uptime_ms();
-        if fences_announced_at.elapsed() >= FENCE_ANNOUNCEMENT_INTERVAL {
-            fences_announced_at = Instant::now();
-            digests.extend(mempool.sample_delayed_fences(MAX_ANNOUNCED_FENCES, now_ms));
-        }
         let scheduled = mempool.schedule_fetches(&mut busy_peers, now_ms);
         drop(mempool);
         mesh.announce_records(&digests);

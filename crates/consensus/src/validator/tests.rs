@@ -1,7 +1,6 @@
 //! Quorums of real engines in one process, which start from prepared journals and logs.
 
 #[cfg(feature = "byzantine")]
-mod fences;
 mod handover;
 
 use std::{fs, net::Ipv4Addr, ops::Range, path::PathBuf, sync::Arc, time::Duration};

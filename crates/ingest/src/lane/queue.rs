@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tallyhouse_ledger::State;
-use tallyhouse_ledger_types::{Lane, SessionId, SessionTip, StateReader, TableId};
+use tallyhouse_ledger_types::{
+    BATCH_EXPIRY_MARGIN_MS, Lane, SessionId, SessionTip, StateReader, TableId,
+};
 use tallyhouse_primitives::Identity;
 use tallyhouse_rpc::{RpcError, messages::ingest::Batch};
 use tallyhouse_runtime::Reservation;
@@ -292,11 +294,14 @@ impl BatchQueue {
             Some((session, index))
         }));
         cursors.sort_by_key(|(session, _)| session.last_selection);
+        let save_time_ms = state.header().timestamp_ms + BATCH_EXPIRY_MARGIN_MS;
         let mut batches = Vec::new();
         while !cursors.is_empty() {
             cursors.retain_mut(|(session, index)| match session.batches.get(*index) {
                 Some((batch, admission))
-                    if can_retract(&admission.retractions) && capacity.try_add(batch) =>
+                    if !batch.info.preconditions.is_expired(save_time_ms)
+                        && can_retract(&admission.retractions)
+                        && capacity.try_add(batch) =>
                 {
                     batches.push(batch.clone());
                     session.last_selection = selection_count;

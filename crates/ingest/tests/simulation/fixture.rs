@@ -8,7 +8,8 @@ use tallyhouse_ledger::{
     testing::{build_genesis_config, derive_user_key},
 };
 use tallyhouse_ledger_types::{
-    BatchInfo, GenesisConfig, Lane, LaneId, SegmentId, SessionId, StateReader, TableId, Unit,
+    BatchInfo, BatchPreconditions, GenesisConfig, Lane, LaneId, SegmentId, SessionId, StateReader,
+    TableId, Unit,
 };
 use tallyhouse_primitives::{IntVector, NodeId, SigningKey};
 use tallyhouse_rpc::{
@@ -126,12 +127,17 @@ impl Fixture {
         rows: bytes::Bytes,
         row_count: usize,
     ) -> Batch {
+        let table = self.get_state().get_table(self.table);
         let info = BatchInfo {
             feed: None,
             upsert: None,
             writer: writer.key.identity(),
             session: writer.session,
             sequence: sequence as u64,
+            preconditions: BatchPreconditions {
+                schema_version: table.map_or(0, |table| table.definition.get_schema_version()),
+                expires_at_ms: None,
+            },
             fence_count: 0,
             content_digest: Batch::compute_content_digest(&[0; 32], &rows),
             row_count: row_count as u32,

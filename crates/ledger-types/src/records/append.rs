@@ -16,6 +16,9 @@ pub const MAX_CHUNK_SEGMENTS: usize = 64;
 /// The limit on how far a session's `expires_at_ms` may be ahead of the chain's time.
 pub const MAX_SESSION_LIFETIME_MS: u64 = 7 * 86_400_000;
 
+/// A sequencer omits a batch this long before its expiry, which would void the whole chunk.
+pub const BATCH_EXPIRY_MARGIN_MS: u64 = 500;
+
 /// What replicas sign about a chunk: consecutive batches of one lane.
 ///
 /// # Soundness
@@ -60,6 +63,8 @@ pub struct BatchInfo {
     pub sequence: u64,
     /// A salted digest of the rows.
     pub content_digest: Digest,
+    #[serde(with = "Extension::<6>")]
+    pub preconditions: BatchPreconditions,
     /// The [`Contribution::fence_count`](crate::Contribution::fence_count) up to which the batch is valid.
     #[serde(with = "Extension::<5>")]
     pub fence_count: u64,
@@ -67,6 +72,21 @@ pub struct BatchInfo {
     pub feed: Option<FeedLink>,
     /// At least 1.
     pub row_count: u32,
+}
+
+/// What the state must satisfy when it saves a batch. See `journal/batch-preconditions.md`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BatchPreconditions {
+    /// The batch has no value of a column that is dropped in this version. It is void after a later drop.
+    pub schema_version: u16,
+    /// No block with this or a later timestamp saves the batch.
+    pub expires_at_ms: Option<u64>,
+}
+
+impl BatchPreconditions {
+    pub fn is_expired(self, timestamp_ms: u64) -> bool {
+        self.expires_at_ms.is_some_and(|time| time <= timestamp_ms)
+    }
 }
 
 /// An aligned range of a lane's rows with its commitments.

@@ -185,8 +185,9 @@ impl Session {
         self.position = batch.feed.map(|link| link.position);
         self.next_sequence += 1;
         self.row_count += u64::from(batch.row_count);
-        // A batch stays the same one when its writer signs it again after a fence.
+        // A batch stays the same one when its writer signs it again after a fence or its expiry.
         let batch = BatchInfo {
+            preconditions: Default::default(),
             fence_count: 0,
             ..*batch
         };

@@ -36,6 +36,9 @@ pub struct Alterations {
     /// The name that the table was created with, if it has been renamed.
     #[serde(with = "Extension::<6>")]
     pub first_name: Option<String>,
+    /// The schema version of the last `DROP COLUMN` in format 6 or later.
+    #[serde(with = "Extension::<6>")]
+    pub last_drop_version: u16,
     /// One for each statement that changed the columns, the oldest first.
     pub earlier_schemas: Vec<SchemaDelta>,
     pub ownership: Ownership,
@@ -56,6 +59,10 @@ impl TableDefinition {
             namespace: self.name.namespace,
             name: name.unwrap_or(&self.name.name).clone(),
         }
+    }
+
+    pub fn get_schema_version(&self) -> u16 {
+        self.alterations.earlier_schemas.len() as u16
     }
 
     /// Returns every schema that the table has had. The index of each is its schema version.

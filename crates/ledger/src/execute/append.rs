@@ -155,7 +155,7 @@ impl Executor {
                 timestamp_ms: self.timestamp_ms,
             });
         }
-        self.state.check_fence(chunk.table, batch)?;
+        (self.state).check_preconditions(chunk.table, batch, self.timestamp_ms)?;
         self.state.check_key_version(chunk.table, batch)?;
         let stored = self
             .state

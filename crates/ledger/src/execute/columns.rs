@@ -116,6 +116,9 @@ impl Executor {
             ..TableDefinition::clone(&definition)
         };
         definition.alterations.earlier_schemas.extend(delta);
+        if self.get_rules().has_batch_preconditions && old.apply_drops(&definition.schema) != *old {
+            definition.alterations.last_drop_version = definition.get_schema_version();
+        }
         let definition = Arc::new(definition);
         (self.state).put::<TableDefinitions>((), table, definition.clone());
         Ok(definition)

@@ -1,20 +1,11 @@
 //! How a proposer shares a block among the offered records.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use crate::State;
 use tallyhouse_ledger_types::{
-    MAX_BLOCK_BYTES, MAX_BLOCK_RECORDS, MAX_BLOCK_WORK, Membership, Operation, Record,
+    MAX_BLOCK_BYTES, MAX_BLOCK_RECORDS, MAX_BLOCK_WORK, Membership, Record,
 };
-
-/// Keys are free, so this limits the part of a block that fences can take from the appends.
-const MAX_LEADING_FENCES: usize = MAX_BLOCK_RECORDS / 8;
-
-/// Returns whether `record` is a transaction with only an [`Operation::FenceWrites`].
-pub fn is_write_fence(record: &Record) -> bool {
-    matches!(record, Record::Transaction(signed)
-        if matches!(signed.message.operations[..], [Operation::FenceWrites { .. }]))
-}
 
 /// What remains of the limits of a block.
 #[derive(Clone, Copy)]
@@ -43,8 +34,7 @@ impl BlockCapacity {
     }
 }
 
-/// Puts the write fences first, since a statement may have read the parent block without the rows that
-/// they void. The appends follow: lanes in the order of their first offered chunk, and each lane by position.
+/// Puts the appends first: lanes in the order of their first offered chunk, and each lane by position.
 pub(super) fn sort_records(offered: &mut [(usize, &Record)]) {
     let mut lane_indexes = HashMap::new();
     for (index, record) in &*offered {
@@ -65,9 +55,6 @@ pub(super) fn sort_records(offered: &mut [(usize, &Record)]) {
         }
         _ => (usize::MAX, 0),
     });
-    let fences = offered.iter().filter(|(_, record)| is_write_fence(record));
-    let leading_indexes: HashSet<_> = fences.take(MAX_LEADING_FENCES).map(|x| x.0).collect();
-    offered.sort_by_key(|(index, _)| !leading_indexes.contains(index));
 }
 
 impl State {

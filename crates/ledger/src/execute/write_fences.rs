@@ -1,22 +1,34 @@
-//! The order of one key's writes. See `journal/write-fences.md`.
+//! The order of one key's writes. See `journal/write-fences.md` and `journal/batch-preconditions.md`.
 
 use tallyhouse_primitives::Identity;
 
 use super::Executor;
 use crate::{
     State,
-    state::entry::{Contributions, Grants},
+    state::entry::{Contributions, Grants, TableDefinitions},
 };
 use tallyhouse_ledger_types::{
     BatchInfo, Contribution, Grantee, Privilege, Rejection, StateReader, TableId,
 };
 
 impl State {
-    /// Fails if the writer of `batch` has voided it. Unlike a revocation, that also voids its chunk.
-    pub fn check_fence(&self, table: TableId, batch: &BatchInfo) -> Result<(), Rejection> {
-        match batch.fence_count < self.get_contribution(table, batch.writer).fence_count {
-            true => Err(Rejection::BatchFenced),
-            false => Ok(()),
+    /// Fails if no block from `timestamp_ms` on can save `batch`. Unlike a revocation, that also voids its chunk.
+    pub fn check_preconditions(
+        &self,
+        table: TableId,
+        batch: &BatchInfo,
+        timestamp_ms: u64,
+    ) -> Result<(), Rejection> {
+        let definition = self.get::<TableDefinitions>(&(), &table);
+        let drop_version = definition.map_or(0, |x| x.alterations.last_drop_version);
+        if batch.fence_count < self.get_contribution(table, batch.writer).fence_count {
+            Err(Rejection::BatchFenced)
+        } else if batch.preconditions.is_expired(timestamp_ms) {
+            Err(Rejection::BatchExpired)
+        } else if batch.preconditions.schema_version < drop_version {
+            Err(Rejection::BatchOutdated)
+        } else {
+            Ok(())
         }
     }
 }

@@ -125,6 +125,7 @@ impl Fixture {
             writer,
             session,
             sequence: 0,
+            preconditions: Default::default(),
             fence_count: 0,
             content_digest: Digest::default(),
             row_count,

@@ -443,6 +443,7 @@ pub fn build_first_batch(writer: u32, nonce: u8) -> BatchInfo {
         },
         sequence: 0,
         row_count: 1,
+        preconditions: Default::default(),
         fence_count: 0,
         content_digest: Digest::default(),
     }

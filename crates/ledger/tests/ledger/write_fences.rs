@@ -1,7 +1,8 @@
-//! A fence voids exactly the batches that its writer has signed before it.
+//! A fence voids exactly the batches that its writer has signed before it. So do an expiry and a `DROP COLUMN`.
 
 use tallyhouse_ledger::testing::*;
 use tallyhouse_ledger_types::*;
+use tallyhouse_schema::{Column, ColumnChange, DataType, Role};
 
 use crate::fixture::*;
 
@@ -61,12 +62,50 @@ fn a_fence_in_a_dropped_table_voids_a_first_batch_after_the_recovery() {
 }
 
 #[test]
-fn a_fence_voids_a_chunk_that_is_offered_for_the_same_block() {
+fn a_batch_is_saved_once_and_only_under_its_preconditions() {
     let mut fixture = Fixture::new();
-    let chunk = fixture.build_chunk(&mut fixture.get_lane(STREAM), 5);
-    let (chain, table) = (&mut fixture.chain, fixture.table);
-    let fence = chain.sign_transaction(&fixture.owner, vec![Operation::FenceWrites { table }]);
-    let records = [chain.certify_chunk(chunk), Record::Transaction(fence)];
-    let results = chain.commit_records(&records);
-    assert_eq!(results, [Err(Rejection::BatchFenced), Ok(())]);
+    let table = fixture.table;
+    let batch = fixture.build_batch(fixture.owner.identity(), 5);
+    let with_preconditions = |schema_version, expires_at_ms| BatchInfo {
+        preconditions: BatchPreconditions {
+            schema_version,
+            expires_at_ms,
+        },
+        ..batch
+    };
+    let name = || "note".to_owned();
+    let column = Column::new(name(), DataType::Integer, Role::Plain);
+    let change_column = |change| Operation::ChangeColumns {
+        table,
+        changes: vec![change],
+    };
+    (fixture.execute_as_owner(change_column(ColumnChange::Add(column)))).unwrap();
+    assert_eq!(fixture.chain.state.check_batch(table, &batch), Ok(()));
+    (fixture.execute_as_owner(change_column(ColumnChange::Drop { name: name() }))).unwrap();
+
+    // Replicas have signed it in time, and the block is too late.
+    let late_batch = with_preconditions(2, Some(fixture.chain.next_timestamp_ms));
+    assert_eq!(fixture.chain.state.check_batch(table, &late_batch), Ok(()));
+    for (batch, rejection) in [
+        (late_batch, Rejection::BatchExpired),
+        (with_preconditions(1, None), Rejection::BatchOutdated),
+    ] {
+        assert_eq!(
+            fixture.append_batches(STREAM, &[batch]),
+            Err(rejection.clone())
+        );
+        assert_eq!(
+            fixture.chain.state.check_batch(table, &batch),
+            Err(rejection)
+        );
+    }
+
+    let renewed = with_preconditions(2, Some(fixture.chain.next_timestamp_ms + 1));
+    fixture.append_batches(STREAM, &[renewed]).unwrap();
+    let result = fixture.append_batches(STREAM, &[with_preconditions(2, None)]);
+    assert_error!(result, Rejection::WrongSequence { .. });
+    let mut expected = Session::new(STREAM);
+    expected.advance(STREAM, &batch).unwrap();
+    let session = (fixture.chain.state).get_session(table, batch.writer, batch.session);
+    assert_eq!(session, Some(expected));
 }

@@ -352,6 +352,7 @@ impl Fixture {
                 nonce: [0; 16],
             },
             sequence: self.batches.len() as u64,
+            preconditions: Default::default(),
             fence_count: 0,
             content_digest: Digest::default(),
             row_count: rows.row_count as u32,

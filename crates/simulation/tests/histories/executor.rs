@@ -41,7 +41,7 @@ pub struct Simulation {
     network: Network,
     model: Model,
     start: Instant,
-    /// The users with a write of unknown outcome. It can be saved until their next statement.
+    /// The users with a killed write. It can be saved until their next statement, unlike one that has failed.
     unconfirmed_writers: BTreeSet<User>,
     /// The time of the last step that a buyer's answer must include.
     last_change: Instant,
@@ -295,7 +295,7 @@ impl Simulation {
         println!("{:9.3}   {outcome}", self.start.elapsed().as_secs_f64());
         if !matches!(step.operation, Operation::Purchase(_)) {
             self.last_change = Instant::now();
-            if matches!(outcome, Outcome::Killed | Outcome::Failed(_)) {
+            if matches!(outcome, Outcome::Killed) {
                 self.unconfirmed_writers.insert(step.user);
             }
         }

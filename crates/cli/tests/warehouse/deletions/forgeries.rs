@@ -123,6 +123,7 @@ impl MutableFixture {
             sequence: 0,
             feed: None,
             upsert: None,
+            preconditions: Default::default(),
             // No fence hides another reason for a refusal.
             fence_count: u64::MAX,
             content_digest: Batch::compute_content_digest(&[0; 32], &rows),
