@@ -16,7 +16,7 @@ A finished record never writes again. A started one writes only the rows, in the
 |---|---|---|---|
 | The record's | The bytes, every `key=value` directory, a copy index | | Is this file loaded? It needs no schema, flag or parsing |
 | Rows | The values without trailing added columns of NULLs, the read keys, a copy index | Claim | Was it loaded in another format, or under a column's other name? |
-| Path, name | The canonical path or the file's name, and the keys | Claim, link | Which load may it have grown from? |
+| Path, start, name | The keys, and the canonical path, the file's name and first two lines, or the name | Claim, claim, link | Which load may it have grown from? |
 | Successor | A record | Claim | Only one load saves the rows after it |
 
 The sessions, reservations and perturbed values still derive from the load's id, which the record stores. For a table that was never altered it is the id of format 5. A keyed load resumes at the row count that its batches store, and no longer inspects retractions.
@@ -26,13 +26,13 @@ The sessions, reservations and perturbed values still derive from the load's id,
 | Identity | Bytes first, and then rows | Bytes alone. Parquet of the same frame differs between library versions, and a renamed header would repeat a file |
 | Equal files in one dataset | Each takes the lowest copy index that no other file of the command has. They are interchangeable, so only their number matters | Refusing them, which breaks exports with equal parts |
 | The options of a started load | A hash of them and of the values. Other options cost one pass, and fail if the values differ | Storing the options, which would make every flag part of the format |
-| What a file grew from | The last load of its path, or of its name | The path alone fails on a machine with another root. The content alone would skip rows of any file that starts like an earlier one |
+| What a file grew from | The longest of those three | The path alone fails on a machine with another root. The content alone would skip rows of any file that starts like an earlier one |
 | A row that was loaded while incomplete | Omitted if the load has not reserved it, and otherwise an error | Saving both forms silently |
 | Rows that expired before a longer retention | Reported | Restoring them took 369 lines, and could restore deleted rows |
 | When to begin | After the dictionary and key checks | At the start. A refused load would then pin the schema that its user is about to correct |
 | Storage | 1,024 pages for each writer, about 600 bytes a load | An entry for each tag: four or five times 768 bytes |
 
-Records last as long as their table. They count toward the tables' memory limit, and may use 1 KiB for each saved row.
+Records last as long as their table. They count toward its deposit's `metadata_bytes`, and may use 1 KiB for each saved row.
 
 ## Loads of earlier formats
 
@@ -43,6 +43,8 @@ A load of several segments that was interrupted before the upgrade, and is then 
 ## What went wrong
 
 The path's compare-and-swap was first a tag of the path and its last record that only one load could claim. A path that returned to an earlier content then found that tag taken, and could never be loaded again.
+
+At first only the path was a claim. Two machines whose first loads of one file overlapped each began a chain, and every later row was saved twice. The name cannot be the claim, because thousands of files are `data.csv`; with two lines it can. A copy that lags the first load is recognized by hashes of the first 2^k bytes, and refused.
 
 ## Cost
 

@@ -303,18 +303,36 @@ def test_grown_file_adds_its_new_rows_from_any_machine(
     assert owner.query_rows(f"SELECT number FROM {table} ORDER BY 1") == expected
 
 
-def test_concurrent_loads_of_a_growing_file_add_each_row_once(owner: User, tmp_path: Path) -> None:
-    owner.run_sql("CREATE TABLE raced (id INT)")
-    owner.run_command("load", "raced", write_ids(tmp_path / "log.csv", 0))
+@pytest.mark.parametrize("table", ["raced_first", "raced_later"])
+def test_concurrent_loads_of_a_growing_file_add_each_row_once(
+    owner: User, tmp_path: Path, table: str
+) -> None:
+    owner.run_sql(f"CREATE TABLE {table} (id INT)")
+    if table == "raced_later":
+        owner.run_command("load", table, write_ids(tmp_path / "log.csv", 0))
     paths = [write_ids(tmp_path / f"{end}/log.csv", *range(end)) for end in (2, 4, 6, 8)]
     with ExitStack() as stack:
-        processes = [stack.enter_context(owner.start_command("load", "raced", x)) for x in paths]
+        processes = [stack.enter_context(owner.start_command("load", table, x)) for x in paths]
         for process in processes:
             report = process.communicate()[1]
             # A state that is older than the loaded one cannot be compared with it.
             assert process.returncode == 0 or "load its latest state" in report, report
     assert processes[-1].returncode == 0
-    assert read_ids(owner, "raced") == list(range(8))
+    for path in paths:
+        owner.run_command("load", table, write_ids(path, *range(9)))
+    assert read_ids(owner, table) == list(range(9))
+
+
+def test_copy_that_lags_the_first_load_is_refused(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE lagging (id INT)")
+    owner.run_command("load", "lagging", write_ids(tmp_path / "a/log.csv", *range(100)))
+    path = write_ids(tmp_path / "b/log.csv", *range(50))
+    report = owner.run_command("load", "lagging", path, expected_code=2).stderr
+    assert "load its latest state" in report
+    # Another file has the same name and first row.
+    other_ids = [0, *range(200, 230)]
+    owner.run_command("load", "lagging", write_ids(tmp_path / "c/log.csv", *other_ids))
+    assert read_ids(owner, "lagging") == sorted([*range(100), *other_ids])
 
 
 def test_grown_file_of_a_directory_keeps_its_own_load(owner: User, tmp_path: Path) -> None:

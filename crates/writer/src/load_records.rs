@@ -44,6 +44,8 @@ pub struct FileDetails {
     pub bytes: FileBytes,
     /// Those of the file's first load, if it has grown since.
     pub first_bytes: Option<FileBytes>,
+    /// Of the first 32, 64, ... 65,536 bytes, as far as the file has them.
+    pub start_hashes: Vec<u16>,
     /// Of the flags that parse values.
     pub options_hash: u64,
     /// Of all rows of `bytes`.

@@ -135,8 +135,7 @@ impl DictionaryQuota {
         }
         let subject = format!("the distinct values of column {name:?}");
         check_limit(&subject, dictionary.len(), MAX_DICTIONARY_VALUES)?;
-        self.table_usage.metadata_bytes += byte_count;
-        self.table_usage.check_metadata_bytes(parameters)?;
+        self.add_table_bytes(parameters, byte_count)?;
         let Some((grantee, usage)) = &mut self.grantee_usage else {
             return Ok(());
         };
@@ -147,9 +146,41 @@ impl DictionaryQuota {
             *value_count,
             parameters.compute_grantee_share(MAX_DICTIONARY_VALUES.into()),
         )?;
+        self.add_grantee_bytes(parameters, "dictionary values", byte_count)
+    }
+
+    /// Counts `byte_count` bytes of load records. After an error, `self` may not be stored.
+    pub fn add_load_record_bytes(
+        &mut self,
+        parameters: &Parameters,
+        byte_count: u64,
+    ) -> Result<(), Rejection> {
+        self.table_usage.load_record_bytes += byte_count;
+        self.add_table_bytes(parameters, byte_count)?;
+        self.add_grantee_bytes(parameters, "load records and dictionary values", byte_count)
+    }
+
+    fn add_table_bytes(
+        &mut self,
+        parameters: &Parameters,
+        byte_count: u64,
+    ) -> Result<(), Rejection> {
+        self.table_usage.metadata_bytes += byte_count;
+        self.table_usage.check_metadata_bytes(parameters)
+    }
+
+    fn add_grantee_bytes(
+        &mut self,
+        parameters: &Parameters,
+        subject: &str,
+        byte_count: u64,
+    ) -> Result<(), Rejection> {
+        let Some((grantee, usage)) = &mut self.grantee_usage else {
+            return Ok(());
+        };
         usage.byte_count += byte_count;
         check_limit(
-            &format!("the bytes of dictionary values registered by {grantee}"),
+            &format!("the bytes of {subject} registered by {grantee}"),
             usage.byte_count,
             parameters.compute_grantee_share(self.table_usage.compute_metadata_quota(parameters)),
         )

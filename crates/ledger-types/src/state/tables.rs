@@ -169,7 +169,7 @@ pub struct TableUsage {
     pub finished_load_count: u64,
     pub grant_count: u32,
     pub created_view_count: u32,
-    /// The encoded size of the grants, views and dictionary values.
+    /// The encoded size of the grants, views and dictionary values, and `load_record_bytes`.
     pub metadata_bytes: u64,
 }
 

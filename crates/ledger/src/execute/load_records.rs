@@ -6,7 +6,8 @@ use tallyhouse_primitives::{Identity, LedgerRules, Level};
 
 use super::Executor;
 use crate::state::entry::{
-    Contributions, FinishedLoads, LoadPages, Reservations, Sessions, TableUsages, UnrecordedWriters,
+    Contributions, DictionaryUsages, FinishedLoads, LoadPages, Reservations, Sessions, TableUsages,
+    UnrecordedWriters,
 };
 use tallyhouse_ledger_types::{
     LoadPage, LoadRecord, LoadTag, LoadUpdate, MAX_LOAD_DETAILS_BYTES, MAX_LOAD_LINKS, Privilege,
@@ -59,12 +60,17 @@ impl Executor {
         }
         self.check_activity_capacity(table, writer, Privilege::Insert)?;
         let state = &mut self.state;
-        state.update::<TableUsages>((), table, |usage| usage.load_record_bytes += added_bytes);
+        let mut quota = state.get_dictionary_quota(table, writer)?;
+        quota.add_load_record_bytes(state.parameters(), added_bytes)?;
+        state.put::<TableUsages>((), table, quota.table_usage);
+        if let Some((grantee, usage)) = quota.grantee_usage {
+            state.put::<DictionaryUsages>(table, grantee, usage);
+        }
         let row_count = state.get_content(table)?.count_saved_rows()
             + state.parameters().compute_load_session_limit();
         check_limit(
             "the bytes of the table's load records, which its saved rows limit,",
-            (state.get_table_usage(table)).map_or(0, |usage| usage.load_record_bytes),
+            quota.table_usage.load_record_bytes,
             row_count.saturating_mul(MAX_BYTES_PER_ROW),
         )
     }

@@ -380,7 +380,6 @@ impl State {
         Some(
             byte_count as u64
                 + usage.metadata_bytes
-                + usage.load_record_bytes
                 + usage.finished_load_count * (FINISHED_LOAD_BYTES + origin_bytes),
         )
     }

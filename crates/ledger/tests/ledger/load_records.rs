@@ -113,3 +113,24 @@ fn records_need_a_grant_and_are_limited_by_the_saved_rows() {
     fixture.append_rows(STREAM, 2);
     (fixture.record_load(build_large(refused_number, 1_000))).unwrap();
 }
+
+#[test]
+fn records_count_toward_the_deposit_and_the_share_of_a_grantee() {
+    let mut config = build_genesis_config(4, 1);
+    config.parameters.metadata_bytes_per_deposit_credit = 10;
+    let mut fixture = Fixture::from_config(config);
+    fixture.add_grant(Grantee::Public, Grant::Insert);
+    let (table, owner, mut numbers) = (fixture.table, fixture.owner.clone(), 0..);
+    let counts = [derive_user_key(1), derive_user_key(2), owner].map(|key| {
+        let is_saved = |number: &u16| {
+            let update = LoadUpdate {
+                details: vec![0; 800],
+                ..build_update(table, *number)
+            };
+            let operation = Operation::RecordLoad(update.into());
+            fixture.chain.execute_operation(&key, operation).is_ok()
+        };
+        numbers.by_ref().take_while(is_saved).count()
+    });
+    assert_eq!(counts, [4, 0, 6]);
+}

@@ -17,7 +17,7 @@ use tokio::sync::OnceCell;
 use crate::{
     CheckedFile,
     files::check::report_changed_file,
-    identity::file_id::{FileLocation, hash_prefix},
+    identity::file_id::{FileLocation, FileStart, hash_prefix},
 };
 
 /// Takes the fraction of a file that has been checked.
@@ -43,6 +43,7 @@ pub(crate) enum Claim {
 pub struct InputFile {
     pub(crate) source: Source,
     pub(crate) bytes: FileBytes,
+    pub(crate) start: FileStart,
     pub(crate) location: FileLocation,
     /// Whether it is in a directory argument or in a partition.
     is_in_dataset: bool,
@@ -67,6 +68,7 @@ impl InputFile {
             is_in_dataset: is_from_directory || !source.partition_keys.is_empty(),
             source,
             bytes: prefix.bytes,
+            start: prefix.start,
             location,
             checked: OnceCell::new(),
             observer,
@@ -78,6 +80,7 @@ impl InputFile {
         Self {
             source: self.source.select_prefix(bytes.byte_count),
             bytes,
+            start: self.start.clone(),
             location: self.location.clone(),
             is_in_dataset: self.is_in_dataset,
             checked: OnceCell::new(),
@@ -131,6 +134,16 @@ impl FileSet {
         let claims = self.claims.lock().unwrap_or_else(PoisonError::into_inner);
         file.is_in_dataset
             && (claims.get(claim)).is_some_and(|path| Some(path) != file.location.path.as_ref())
+    }
+
+    /// Returns whether a file at another path has the name and the keys of `file`.
+    pub(crate) fn has_duplicate_name(&self, file: &InputFile) -> bool {
+        let (path, keys) = (file.location.path.as_ref(), &file.location.keys);
+        self.files.iter().map(|x| &x.location).any(|other| {
+            let paths = path.zip(other.path.as_ref());
+            paths.is_some_and(|(a, b)| a != b && a.file_name() == b.file_name())
+                && other.keys == *keys
+        })
     }
 
     /// Gives `claim` to `file`, unless it is taken.

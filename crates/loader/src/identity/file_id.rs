@@ -11,9 +11,10 @@ use tallyhouse_client_types::ClientError;
 use tallyhouse_file_formats::{Source, list_partition_keys};
 use tallyhouse_ledger_types::LoadTag;
 use tallyhouse_primitives::Digest;
-use tallyhouse_writer::{FileBytes, LoadRecords};
+use tallyhouse_writer::{FileBytes, LoadRecords, hash_record};
 
 const MAX_NAME_BYTES: usize = 128;
+const MAX_START_BYTES: u64 = 1 << 16;
 
 /// Where a file is.
 #[derive(Clone)]
@@ -32,11 +33,38 @@ pub(crate) struct LocationTags {
     pub name: LoadTag,
 }
 
+/// What the states of a growing file have in common.
+#[derive(Clone)]
+pub(crate) struct FileStart {
+    /// Of two lines, since the first may be a header.
+    lines_digest: Digest,
+    /// See [`FileDetails::start_hashes`](tallyhouse_writer::FileDetails::start_hashes).
+    pub hashes: Vec<u16>,
+}
+
 /// Some first bytes of a file, and what surrounds their end.
 pub(crate) struct HashedPrefix {
     pub bytes: FileBytes,
+    pub start: FileStart,
     pub ends_with_line_break: bool,
     pub precedes_line_break: bool,
+}
+
+impl FileStart {
+    fn new(bytes: &[u8]) -> Self {
+        let lines = bytes.split_inclusive(|byte| *byte == b'\n').take(2);
+        let lines_length: usize = lines.map(<[u8]>::len).sum();
+        let prefixes = (5..).map_while(|exponent| bytes.get(..1 << exponent));
+        Self {
+            lines_digest: Digest(blake3::hash(&bytes[..lines_length]).into()),
+            hashes: Vec::from_iter(prefixes.map(|prefix| hash_record(prefix) as u16)),
+        }
+    }
+
+    /// Returns the link to the last load of a file with this start and the name in `tags`.
+    pub fn derive_tag(&self, records: &LoadRecords, tags: LocationTags) -> LoadTag {
+        records.derive_tag(&("file start", tags.name, self.lines_digest))
+    }
 }
 
 impl FileLocation {
@@ -100,10 +128,14 @@ pub(crate) async fn hash_prefix(
     let source = source.clone();
     let hash_bytes = move || {
         let mut input = source.open_bytes()?.take(max_byte_count);
-        let (mut hasher, mut buffer, mut last_byte) = (blake3::Hasher::new(), vec![0; 1 << 16], 0);
+        let (mut hasher, mut buffer) = (blake3::Hasher::new(), Vec::new());
+        (input.by_ref().take(MAX_START_BYTES)).read_to_end(&mut buffer)?;
+        hasher.update(&buffer);
+        let (start, mut last_byte) = (FileStart::new(&buffer), buffer.last().copied());
+        buffer.resize(MAX_START_BYTES as usize, 0);
         while let length @ 1.. = input.read(&mut buffer)? {
             hasher.update(&buffer[..length]);
-            last_byte = buffer[length - 1];
+            last_byte = Some(buffer[length - 1]);
         }
         let mut next_byte = [0];
         _ = input.into_inner().read(&mut next_byte)?;
@@ -112,7 +144,8 @@ pub(crate) async fn hash_prefix(
                 byte_count: hasher.count(),
                 digest: Digest(hasher.finalize().into()),
             },
-            ends_with_line_break: last_byte == b'\n',
+            start,
+            ends_with_line_break: last_byte == Some(b'\n'),
             precedes_line_break: b"\r\n".contains(&next_byte[0]),
         })
     };

@@ -46,38 +46,63 @@ impl Planner<'_> {
         self.records.derive_tag(&("successor", record.tag))
     }
 
-    /// Returns the last load of the path or the name of `file`, if it has an earlier state of that file.
+    /// Returns the longest earlier state of `file` that was loaded from its path or under its name.
+    /// Fails if it has none, but a later state was loaded.
     async fn find_prefix_record(
         &self,
         file: &InputFile,
     ) -> Result<Option<FileRecord>, ClientError> {
-        let tags = list_tags(file.location.derive_file_tags(&self.records));
-        for (tag, is_own_path) in tags.into_iter().zip([true, false]) {
-            let Some(mut record) = self.find_record(tag).await? else {
+        let Some([path, start, name]) = self.derive_links(file) else {
+            return Ok(None);
+        };
+        let (mut longest, mut later, mut visited_tags) = (None::<FileRecord>, None, Vec::new());
+        for link in [path, start, name] {
+            let Some(mut record) = self.find_record(link).await? else {
                 continue;
             };
-            if !is_own_path && self.set.is_taken(&Claim::Record(record.tag), file)
-                || !has_prefix(file, record.get_first_bytes()).await?
+            let is_decided = longest.is_some() || later.is_some();
+            if visited_tags.contains(&record.tag)
+                || link != path && self.set.is_taken(&Claim::Record(record.tag), file)
+                || is_decided && self.set.has_duplicate_name(file)
             {
+                continue;
+            }
+            visited_tags.push(record.tag);
+            let first_bytes = record.get_first_bytes();
+            if !has_prefix(file, first_bytes).await? {
+                // This machine's copy lags the first one that was loaded.
+                if link == start
+                    && file.bytes.byte_count < first_bytes.byte_count
+                    && record.details.start_hashes.starts_with(&file.start.hashes)
+                    && !self.set.has_duplicate_name(file)
+                {
+                    later = Some(record.details);
+                }
                 continue;
             }
             // Another machine may have continued it under another path.
             while let Some(next) = self.find_record(self.derive_successor_tag(&record)).await? {
                 record = next;
             }
-            let details = &record.details;
-            if details.first_bytes.is_none() || has_prefix(file, details.bytes).await? {
-                return Ok(Some(record));
-            }
-            // Its keys keep the file from adding a row twice.
-            if !self.history.table().definition.schema.has_primary_key() {
-                return Err(ClientError::invalid(format!(
-                    "earlier loads saved {} rows of {} as it grew, and this file has the first of them but not all; load its latest state, or use --assume-new to add all its rows",
-                    details.row_count, details.name
-                )));
+            let bytes = record.details.bytes;
+            if bytes != first_bytes && !has_prefix(file, bytes).await? {
+                later = Some(record.details);
+                if link == path {
+                    break;
+                }
+            } else if (longest.iter()).all(|x| x.details.bytes.byte_count < bytes.byte_count) {
+                longest = Some(record);
             }
         }
-        Ok(None)
+        // A primary key keeps the file from adding a row twice.
+        let has_primary_key = self.history.table().definition.schema.has_primary_key();
+        match later.filter(|_| longest.is_none() && !has_primary_key) {
+            Some(details) => Err(ClientError::invalid(format!(
+                "earlier loads saved {} rows of {} as it grew, and this file has the first of them but not all; load its latest state, or use --assume-new to add all its rows",
+                details.row_count, details.name
+            ))),
+            None => Ok(longest),
+        }
     }
 
     /// Returns the start of `file` that was loaded before, unless a stream counts at most `min_row_count`

@@ -148,9 +148,16 @@ impl<'a> Planner<'a> {
     pub fn list_first_tags(&self, file: &InputFile) -> Vec<LoadTag> {
         let (location, records) = (&file.location, &self.records);
         let mut tags = vec![location.derive_record_tag(records, file.bytes, 0)];
-        tags.extend(list_tags(location.derive_file_tags(records)));
+        tags.extend(self.derive_links(file).into_iter().flatten());
         tags.extend(list_tags(location.derive_feed_tags(records)));
         tags
+    }
+
+    /// Returns the links of the path of `file`, of its name and start, and of its name.
+    pub fn derive_links(&self, file: &InputFile) -> Option<[LoadTag; 3]> {
+        let tags = file.location.derive_file_tags(&self.records)?;
+        let start = file.start.derive_tag(&self.records, tags);
+        Some([tags.path, start, tags.name])
     }
 
     pub fn derive_rows_tag(&self, rows: &CheckedFile, copy_index: u64) -> LoadTag {
@@ -344,6 +351,7 @@ impl<'a> Planner<'a> {
             id: Digest::default(),
             bytes: file.bytes,
             first_bytes: None,
+            start_hashes: file.start.hashes.clone(),
             options_hash: self.hash_options(file),
             values_digest: rows.get_values_digest(),
             schema_version: self.get_schema_version(),
@@ -370,10 +378,14 @@ impl<'a> Planner<'a> {
             .field_version
             .take_if(|x| *x >= details.schema_version);
         // Two runs that have read a growing file at different times must not both begin.
-        let tags = file.location.derive_file_tags(&self.records);
-        if let Some(tags) = tags {
-            let previous = self.find_path_record(file).await?.map(|record| record.tag);
-            claims.push((tags.path, previous));
+        let mut links = Vec::new();
+        if let Some([path, start, name]) = self.derive_links(file) {
+            let has_start = self.set.try_claim(Claim::Record(start), file);
+            for link in [path].into_iter().chain(has_start.then_some(start)) {
+                let previous = self.find_record(link).await?.map(|record| record.tag);
+                claims.push((link, previous));
+            }
+            links.push(name);
         }
         let saves_rows = self.loader.is_upsert || !(is_finished || self.loader.flags.marks_loaded);
         Ok(Plan {
@@ -382,10 +394,7 @@ impl<'a> Planner<'a> {
                 details,
                 is_finished,
             },
-            new_links: Some(NewLinks {
-                claims,
-                links: Vec::from_iter(tags.map(|tags| tags.name)),
-            }),
+            new_links: Some(NewLinks { claims, links }),
             end_row: rows.row_count,
             rows: saves_rows.then_some(rows),
             earlier: None,
@@ -398,7 +407,7 @@ impl<'a> Planner<'a> {
         file: &InputFile,
         record: &FileRecord,
     ) -> Result<Option<NewLinks>, ClientError> {
-        let links = list_tags(file.location.derive_file_tags(&self.records));
+        let links = Vec::from_iter(self.derive_links(file).into_iter().flatten());
         for tag in &links {
             let linked = self.find_record(*tag).await?;
             if linked.is_some_and(|x| x.get_first_bytes() == record.get_first_bytes()) {
