@@ -10,7 +10,7 @@ use serde_json::value::RawValue;
 use tallyhouse_schema::{TableSchema, Value};
 
 use crate::{
-    EmptyRows, InputError, ReadOptions, ReaderVersion,
+    EmptyRows, InputError, ReadOptions,
     columns::mapping::{
         build_name_key, find_column, get_name_age, list_column_names, report_extra_column,
     },
@@ -214,7 +214,6 @@ impl JsonParser {
                 (true, false, _) => return Err(report_extra_column(&self.schema, key)),
                 (false, false, _) => return Err(report_no_column("")),
                 (true, true, _) | (false, true, Some(EmptyRows::Null)) => {}
-                (false, true, _) if self.options.version != ReaderVersion::Current => {}
                 (false, true, Some(EmptyRows::Skip)) => {
                     rows.skip_numbered_record(self.pass);
                     return Ok(());
@@ -252,10 +251,7 @@ impl JsonParser {
     ) -> Result<(), InputError> {
         let is_missing =
             |column: usize| !rows.has_value(column) && self.parsers[column].partition.is_none();
-        if self.options.allows_missing_columns
-            || self.options.version != ReaderVersion::Current
-            || !(0..self.parsers.len()).any(is_missing)
-        {
+        if self.options.allows_missing_columns || !(0..self.parsers.len()).any(is_missing) {
             return Ok(());
         }
         let is_missing_name = |name: &str| {
@@ -280,7 +276,7 @@ impl JsonParser {
     /// Returns whether `--null` applies to the number `json` in the column of `parser`.
     fn is_null_number(&self, json: &str, parser: &ValueParser) -> bool {
         let texts = &self.options.null_texts;
-        if texts.is_empty() || self.options.version.precedes_release_0_3() {
+        if texts.is_empty() {
             return false;
         }
         // Some writers print the float -999.0 as `-999`.

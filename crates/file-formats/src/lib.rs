@@ -29,7 +29,7 @@ pub use inference::{SchemaProposal, propose_schema};
 pub use json_lines::JsonParser;
 pub use options::{
     DateOrder, EmptyRows, EpochUnit, Format, NullPartitions, QuotedEmpty, Quoting, ReadOptions,
-    ReaderVersion, ShellLines,
+    ShellLines,
 };
 pub use pipeline::{Batch, Batches, ParsedRows, RowNotes, SkippedLine};
 pub use rejects::RejectedRow;

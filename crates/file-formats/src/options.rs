@@ -84,38 +84,6 @@ pub enum NullPartitions {
     Text,
 }
 
-/// The release whose values an input gets. A load's id depends on them, so recognizing a file that
-/// an earlier release loaded takes that release's values.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub enum ReaderVersion {
-    /// Like `Release0_2`, but `""` is NULL, and a quote after a space is part of the text.
-    Release0_1,
-    /// Like `Release0_1`, with that release's misreadings of headers, encodings, timestamps and
-    /// Parquet types.
-    Release0_1Uncorrected,
-    /// A row of only blank fields is skipped, `""` under `FORCE_QUOTE *` is NULL, and NaN in a
-    /// `VARCHAR` column is a text.
-    Release0_2,
-    /// Partition keys and the metadata of Parquet writers are ignored, a Float16 has the digits of a
-    /// Float32, and shells' lines and JSON objects of only skipped keys are rows.
-    Release0_3,
-    #[default]
-    Current,
-}
-
-impl ReaderVersion {
-    pub fn is_release_0_1(self) -> bool {
-        matches!(self, Self::Release0_1 | Self::Release0_1Uncorrected)
-    }
-
-    pub fn precedes_release_0_3(self) -> bool {
-        match self {
-            Self::Release0_1 | Self::Release0_1Uncorrected | Self::Release0_2 => true,
-            Self::Release0_3 | Self::Current => false,
-        }
-    }
-}
-
 /// The default reads every unambiguous input, and rejects the rest.
 #[derive(Debug, Clone, Default)]
 pub struct ReadOptions {
@@ -165,15 +133,12 @@ pub struct ReadOptions {
     pub max_rejected_rows: Option<u64>,
     /// The input belongs to a feed, so its last record may still be growing.
     pub is_feed: bool,
-    pub version: ReaderVersion,
     /// The names from before a `RENAME COLUMN`, each with its column's index. See [`Self::apply_renames`].
     pub earlier_names: Vec<(String, usize)>,
     /// The earlier schema whose columns an input without a header has, instead of the current ones.
     pub field_schema: Option<TableSchema>,
     /// Reads an invalid value of a dropped column as its text instead of NULL, for a file's digest.
     pub keeps_invalid_texts: bool,
-    /// The rows only identify an earlier load, which may have lacked the checks for ambiguity.
-    pub accepts_ambiguity: bool,
 }
 
 impl ReadOptions {

@@ -17,7 +17,7 @@ use flate2::read::MultiGzDecoder;
 use tallyhouse_schema::{RowBatch, TableSchema};
 
 use crate::{
-    Batches, Format, InputError, ReadOptions, ReaderVersion,
+    Batches, Format, InputError, ReadOptions,
     csv::{parser::CsvParser, records::Dialect},
     dataset::partitions::{PartitionKey, build_parsers, list_partition_keys},
     json_lines::{JsonParser, is_complete_json},
@@ -277,15 +277,11 @@ impl Source {
                         file
                     }
                 };
-            return ParquetFile::open(file, options.version).map(Content::Parquet);
+            return ParquetFile::open(file).map(Content::Parquet);
         }
         // A byte order mark overrides the option.
         let default = (options.encoding.unwrap_or(encoding_rs::UTF_8), 0);
         let (encoding, mark_length) = Encoding::for_bom(&signature).unwrap_or(default);
-        let encoding = match options.version {
-            ReaderVersion::Release0_1Uncorrected if default.0 != encoding_rs::UTF_8 => default.0,
-            _ => encoding,
-        };
         input.read_exact(&mut vec![0; mark_length])?;
         if encoding != encoding_rs::UTF_8 {
             input = Box::new(decode_input(input, encoding));

@@ -2,9 +2,7 @@
 
 use tallyhouse_schema::{Column, ColumnIndex, TableSchema};
 
-use crate::{
-    InputError, ReadOptions, ReaderVersion, error::quote_text, values::parser::ValueParser,
-};
+use crate::{InputError, ReadOptions, error::quote_text, values::parser::ValueParser};
 
 /// More words than any valid column name has.
 const MAX_NAME_WORDS: usize = 256;
@@ -145,10 +143,7 @@ pub(crate) fn map_columns<'a>(
     options: &ReadOptions,
 ) -> Result<Vec<Option<usize>>, InputError> {
     let find_target = |(index, name): (usize, &'a str)| {
-        let target = match options.version {
-            ReaderVersion::Release0_1Uncorrected => find_column(schema, options, name),
-            _ => find_field_column(schema, options, index, name),
-        };
+        let target = find_field_column(schema, options, index, name);
         let age = match normalize_name(name).is_empty() {
             true => get_name_age(schema, options, &build_column_name(index, name)),
             false => get_name_age(schema, options, name),

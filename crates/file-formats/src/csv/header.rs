@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tallyhouse_schema::{MAX_TEXT_BYTES, TableSchema};
 
 use crate::{
-    EmptyRows, InputError, ReadOptions, ReaderVersion, ShellLines, SkippedLine,
+    EmptyRows, InputError, ReadOptions, ShellLines, SkippedLine,
     columns::mapping::{find_column, find_field_column, list_column_names},
     csv::{
         records::{Dialect, Field, RecordError},
@@ -256,11 +256,6 @@ pub(crate) fn peek_first_row(
     let closest = (candidates.iter())
         .max_by_key(|record| (is_fit(record), record.fields.len()))
         .cloned();
-    if options.version == ReaderVersion::Release0_1Uncorrected {
-        let rate_split =
-            |record: &&Record| (record.fields.len() == column_count, record.fields.len());
-        return Ok(candidates.iter().max_by_key(rate_split).cloned());
-    }
     candidates.retain(|record| record.fields.len() > 1 && is_fit(record));
     let chosen = choose_delimiter(candidates)?;
     Ok(chosen.or(closest))
@@ -299,10 +294,8 @@ pub(crate) fn read_header(
         position = record.end;
         records.push(record);
         // A search for a better match would delay the first rows of a stream.
-        let is_final = match_count == column_count
-            || reader.is_stream()
-            || options.header_line.is_some()
-            || options.version == ReaderVersion::Release0_1Uncorrected;
+        let is_final =
+            match_count == column_count || reader.is_stream() || options.header_line.is_some();
         if is_header && is_final || position.offset > MAX_SAMPLE_BYTES {
             break;
         }

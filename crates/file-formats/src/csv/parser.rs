@@ -12,7 +12,7 @@ use self::{
     tab_dialects::{ESCAPED_NULL, unescape_text},
 };
 use crate::{
-    EmptyRows, InputError, QuotedEmpty, Quoting, ReadOptions, ReaderVersion,
+    EmptyRows, InputError, QuotedEmpty, Quoting, ReadOptions,
     columns::mapping::{list_positional_columns, map_columns, map_positions},
     csv::{
         header::{Record, peek_first_row, read_header},
@@ -41,8 +41,6 @@ pub(crate) struct CsvParser {
     /// The first rows' blank fields beyond `targets`. Every row must have as many, because an
     /// unquoted delimiter in a value also pushes a blank last field there.
     extra_field_count: Option<usize>,
-    /// Whether spaces around a field are removed although `dialect` has no padding.
-    trims_fields: bool,
     parsers: Vec<ValueParser>,
     options: ReadOptions,
     pass: Pass,
@@ -70,7 +68,6 @@ impl CsvParser {
             min_field_count: targets.len(),
             targets,
             extra_field_count: None,
-            trims_fields: false,
             parsers: parsers.clone(),
             options: options.clone(),
             pass,
@@ -112,7 +109,7 @@ impl CsvParser {
         };
         let mut parser = build_headerless(header.delimiter, Vec::new());
         let names = &header.fields[..header.measure_width()];
-        if options.version == ReaderVersion::Current && !options.keeps_name_rows {
+        if !options.keeps_name_rows {
             parser.header_matcher = Some(HeaderMatcher::new(names, schema));
         }
         if parser.recognizes_shell_lines()
@@ -124,9 +121,6 @@ impl CsvParser {
         }
         parser.dialect.is_padded =
             names.len() > 1 && names[1..].iter().all(|name| name.has_leading_space);
-        if options.version.is_release_0_1() {
-            parser.trims_fields = std::mem::take(&mut parser.dialect.is_padded);
-        }
         parser.min_field_count = names.len();
         parser.targets = map_columns(
             header.fields.iter().map(|name| &*name.text),
@@ -142,11 +136,8 @@ impl CsvParser {
         parser.measure_first_rows(reader).map(Some)
     }
 
-    /// The reading of an earlier release only identifies a load, so it needs none of these checks.
     fn rejects_ambiguity(&self) -> bool {
         self.pass != Pass::Inference
-            && self.options.version == ReaderVersion::Current
-            && !self.options.accepts_ambiguity
     }
 
     /// Returns whether field `index` belongs to a column that is not a `VARCHAR`.
@@ -257,7 +248,7 @@ impl CsvParser {
     }
 
     /// Returns whether `fields` are a spacer, and not a row of NULLs and blank texts.
-    fn is_blank_record(&self, fields: &[Field<'_>], version: ReaderVersion) -> bool {
+    fn is_blank_record(&self, fields: &[Field<'_>], is_release_0_2: bool) -> bool {
         // With backslashes, an empty field is a text.
         if self.options.quoting == Some(Quoting::Backslash)
             && fields.len() >= self.min_field_count
@@ -265,20 +256,18 @@ impl CsvParser {
         {
             return false;
         }
-        let is_quoted_row = self.targets.len() == 1
-            && fields[0].is_quoted
-            && (fields[0].text.is_empty() || !version.is_release_0_1());
+        let is_quoted_row = self.targets.len() == 1 && fields[0].is_quoted;
         if !fields.iter().all(Field::is_blank) || is_quoted_row {
             return false;
         }
         let fields = &fields[..fields.len().min(self.min_field_count)];
-        if !version.precedes_release_0_3()
+        if !is_release_0_2
             && self.options.empty_rows == Some(EmptyRows::Null)
             && fields.len() == self.min_field_count
         {
             return false;
         }
-        if version.is_release_0_1() || !fields.iter().any(|field| field.is_quoted) {
+        if !fields.iter().any(|field| field.is_quoted) {
             return true;
         }
         let quotes_text = match self.options.quoted_empty {
@@ -290,7 +279,7 @@ impl CsvParser {
             && !(0..fields.len()).any(|index| self.is_typed_field(index));
         let has_text =
             has_only_texts && (quotes_text || fields.iter().any(|field| !field.text.is_empty()));
-        fields.iter().all(|field| field.is_quoted) && (!has_text || version.precedes_release_0_3())
+        fields.iter().all(|field| field.is_quoted) && (!has_text || is_release_0_2)
     }
 
     fn has_unquoted_header(&self) -> bool {
@@ -330,11 +319,7 @@ impl CsvParser {
                 return Err(InputError::new(cause));
             };
             let parser = &self.parsers[target];
-            let text = if self.trims_fields {
-                field.text.trim()
-            } else {
-                &field.text
-            };
+            let text = &*field.text;
             // Release 0.2 did not need the option below such a header.
             rows.notes.differs_from_release_0_2 |= text.is_empty()
                 && field.is_quoted
@@ -384,9 +369,7 @@ impl CsvParser {
         let width = self.min_field_count;
         let is_all_quoted =
             |fields: &[Field<'_>]| fields[..width].iter().all(|field| field.is_quoted);
-        if self.options.version.is_release_0_1() {
-            Ok(QuotedEmpty::Null)
-        } else if let Some(meaning) = self.options.quoted_empty {
+        if let Some(meaning) = self.options.quoted_empty {
             Ok(meaning)
         } else if !is_all_quoted(fields) || !parser.column.is_nullable {
             Ok(QuotedEmpty::Text)

@@ -46,8 +46,6 @@ pub struct PartitionKey {
     is_isolated: bool,
     /// Whether a load's id covers the key even if the table lacks its column.
     pub is_in_load_id: bool,
-    /// Whether only a link in the path of the working directory has this name.
-    pub is_from_link: bool,
 }
 
 /// A key's value in the type of its column.
@@ -76,7 +74,6 @@ impl PartitionKey {
                 is_adjacent: true,
                 is_isolated: false,
                 is_in_load_id: true,
-                is_from_link: false,
             })),
             _ => Some(Err(InputError::new(format!(
                 "the directory {} is not URL-escaped UTF-8; rename it, or use {ADVICE}",
@@ -95,12 +92,6 @@ impl PartitionKey {
         self.is_isolated
             && !options.ignores_extra_columns
             && find_column(schema, options, &self.name).is_none()
-    }
-
-    /// Returns the key as part of a load's id. A table may then lack its column under any options.
-    pub fn convert_to_skipped(mut self) -> Self {
-        (self.is_isolated, self.is_in_load_id) = (true, true);
-        self
     }
 
     /// Returns whether an entry beside the directory has the same key.
@@ -240,10 +231,7 @@ pub fn list_partition_keys(file_path: &Path) -> Result<Vec<PartitionKey>, InputE
     if let Some(path) = shell_path.filter(is_same_file) {
         for key in parse_path_keys(&path)? {
             if keys.iter().all(|x| x.directory_name != key.directory_name) {
-                keys.push(PartitionKey {
-                    is_from_link: true,
-                    ..key
-                });
+                keys.push(key);
             }
         }
     }
@@ -274,7 +262,6 @@ pub(crate) fn build_parsers(
             is_ambiguous: key.may_name_null(parser)
                 && value != Value::Null
                 && options.null_partitions.is_none()
-                && !options.accepts_ambiguity
                 && !parser.column.history.is_dropped,
             value,
         }));

@@ -10,7 +10,7 @@ use arrow::{
 use tallyhouse_schema::{DataType, MICROSECONDS_PER_DAY, Value};
 
 use crate::{
-    InputError, ReadOptions, ReaderVersion,
+    InputError, ReadOptions,
     values::{
         datetime::{convert_microseconds, round_to_microseconds},
         null_numbers::NullNumbers,
@@ -78,7 +78,6 @@ impl ColumnConverter<'_> {
                     .parse_text(str::from_utf8(bytes).map_err(report)?, self.options)
             }),
             _ if self.parser.is_text()
-                && !self.options.version.precedes_release_0_3()
                 && let Some(is_nan) = mark_nans(array) =>
             {
                 self.convert_array(&nullif(array, &is_nan).map_err(InputError::new)?)
@@ -169,10 +168,7 @@ impl ColumnConverter<'_> {
                     return Err(NumberError::Overflow);
                 }
                 // The shortest representation of a large integer has other final digits.
-                if is_integer_column
-                    && float.into().fract() == 0.0
-                    && self.options.version != ReaderVersion::Release0_1Uncorrected
-                {
+                if is_integer_column && float.into().fract() == 0.0 {
                     return Ok(float.into() as i128);
                 }
                 // A decimal of at most 15 digits that rounds to the value is its shortest representation.

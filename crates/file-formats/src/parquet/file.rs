@@ -19,7 +19,7 @@ use parquet::{
 use tallyhouse_schema::{DataType, MAX_TEXT_BYTES, RowBatch, TableSchema, Value};
 
 use crate::{
-    InputError, ReadOptions, ReaderVersion,
+    InputError, ReadOptions,
     columns::mapping::{build_name_key, list_column_names, map_columns, report_extra_column},
     parquet::{
         arrays::{ColumnConverter, mark_nans, mark_null_numbers},
@@ -54,7 +54,7 @@ struct ColumnSelection {
 }
 
 impl ParquetFile {
-    pub fn open(file: File, version: ReaderVersion) -> Result<Self, InputError> {
+    pub fn open(file: File) -> Result<Self, InputError> {
         check_schema_depth(&file)?;
         let options =
             ArrowReaderOptions::new().with_column_stats_policy(ParquetStatisticsPolicy::SkipAll);
@@ -62,10 +62,7 @@ impl ParquetFile {
         let declared = parquet_to_arrow_schema(hinted.parquet_schema(), None)?;
         let root = hinted.parquet_schema().root_schema();
         let file_metadata = hinted.metadata().file_metadata();
-        let writer_metadata = match version == ReaderVersion::Current {
-            true => WriterMetadata::new(file_metadata),
-            false => WriterMetadata::default(),
-        };
+        let writer_metadata = WriterMetadata::new(file_metadata);
         let (mut columns, mut types, mut fields) = (Vec::new(), Vec::new(), Vec::new());
         for (index, parquet_type) in root.get_fields().iter().enumerate() {
             let field = declared.field(index);
@@ -74,7 +71,6 @@ impl ParquetFile {
                 field,
                 hinted.schema().field(index),
                 &writer_metadata,
-                version,
             );
             types.push(column.override_type(parquet_type)?);
             fields.push(field.clone().with_data_type(column.storage_type.clone()));

@@ -21,7 +21,7 @@ use parquet::{
 use tallyhouse_schema::{MAX_TEXT_BYTES, MICROSECONDS_PER_DAY};
 
 use crate::{
-    InputError, ReaderVersion,
+    InputError,
     parquet::{hybrid_calendar::TimeEncoding, metadata::WriterMetadata},
     values::datetime::round_to_microseconds,
 };
@@ -85,7 +85,6 @@ impl ParquetColumn {
         declared: &Field,
         hinted: &Field,
         metadata: &WriterMetadata<'_>,
-        version: ReaderVersion,
     ) -> Self {
         let hinted_type = match hinted.data_type() {
             ArrowType::Dictionary(_, values) => values,
@@ -97,11 +96,6 @@ impl ParquetColumn {
             |arrow_type: &ArrowType| (Decoder::Library, arrow_type.clone(), arrow_type.clone());
         let extension = hinted.extension_type_name();
         let (decoder, storage_type, value_type) = match declared.data_type() {
-            _ if version == ReaderVersion::Release0_1Uncorrected
-                && (hinted_type.is_temporal() || hinted_type.is_integer()) =>
-            {
-                read_as(hinted_type)
-            }
             ArrowType::Timestamp(..) if parquet_type.get_physical_type() == PhysicalType::INT96 => {
                 let has_zone = matches!(hinted_type, ArrowType::Timestamp(_, Some(_)))
                     || metadata.has_instants(declared.name());
@@ -126,9 +120,7 @@ impl ParquetColumn {
             ArrowType::Int8 if extension == Some("arrow.bool8") => {
                 (Decoder::Library, ArrowType::Int8, ArrowType::Boolean)
             }
-            ArrowType::Float16 if version == ReaderVersion::Current => {
-                (Decoder::Float16, ArrowType::Float16, ArrowType::Float64)
-            }
+            ArrowType::Float16 => (Decoder::Float16, ArrowType::Float16, ArrowType::Float64),
             integer
                 if let Some(interval) = metadata.find_interval_type(declared.name(), integer) =>
             {
@@ -147,11 +139,7 @@ impl ParquetColumn {
                 format!("a binary of {length} bytes, above the limit of {MAX_TEXT_BYTES}"),
             ),
             // For example, the integers of `pandas.period` count periods since 1970.
-            (_, Some(name))
-                if value_type.is_numeric() && version != ReaderVersion::Release0_1Uncorrected =>
-            {
-                Some(format!("the extension {name:?}"))
-            }
+            (_, Some(name)) if value_type.is_numeric() => Some(format!("the extension {name:?}")),
             _ => None,
         };
         Self {

@@ -1,10 +1,10 @@
 //! Dates and timestamps as people write them.
 
-use chrono::{DateTime, Month, NaiveDate, NaiveTime, TimeDelta};
+use chrono::{Month, NaiveDate, NaiveTime};
 use tallyhouse_schema::{DataType, MICROSECONDS_PER_DAY, Value};
 use tallyhouse_sql::Datum;
 
-use crate::{DateOrder, EpochUnit, ReadOptions, ReaderVersion, values::number::Decimal};
+use crate::{DateOrder, EpochUnit, ReadOptions, values::number::Decimal};
 
 const SYNTAX_ERROR: &str = "is not a valid date or timestamp; expected yyyy-mm-dd[ hh:mm:ss]";
 const SIGNED_TIME_ERROR: &str =
@@ -87,11 +87,6 @@ fn parse_calendar_time(
             } else {
                 data_type
             };
-            if options.version == ReaderVersion::Release0_1Uncorrected
-                && let Some(microseconds) = parse_release_0_1_time(date, &time, parsed_type)
-            {
-                return convert_microseconds(microseconds.into(), data_type);
-            }
             match Datum::from(format!("{date} {time}")).to_value(parsed_type) {
                 Ok(Value::Integer(microseconds)) => microseconds,
                 _ => return Err(SYNTAX_ERROR),
@@ -108,31 +103,6 @@ fn is_zone_offset(text: &str) -> bool {
     digits.bytes().all(|byte| byte.is_ascii_digit())
         && (digits.len() <= 2
             || digits.len() <= 4 && matches!(&digits[digits.len() - 2..], "00" | "30" | "45"))
-}
-
-/// Returns the microseconds that release 0.1 read for `text` on `date`. It rounded ties up, had
-/// tzdata 2025b, and took `CET` for a zone with daylight saving time.
-fn parse_release_0_1_time(date: NaiveDate, text: &str, data_type: DataType) -> Option<i64> {
-    let (time, zone) = ["%H:%M:%S%.f", "%H:%M"]
-        .iter()
-        .find_map(|format| NaiveTime::parse_and_remainder(text, format).ok())
-        .unwrap_or((NaiveTime::MIN, text));
-    let local = date.and_time(time) + TimeDelta::nanoseconds(500);
-    let microseconds = local.and_utc().timestamp_micros();
-    match zone.trim() {
-        _ if data_type != DataType::TimestampTz => Some(microseconds),
-        "" | "Z" | "z" => Some(microseconds),
-        offset if offset.starts_with(['+', '-']) => {
-            let epoch =
-                DateTime::parse_from_str(&format!("1970-01-01 00:00 {offset}"), "%F %R %#z");
-            Some(microseconds + epoch.ok()?.timestamp_micros())
-        }
-        name => {
-            let zone = (chrono_tz::TZ_VARIANTS.iter())
-                .find(|zone| zone.name().eq_ignore_ascii_case(name))?;
-            Some(local.and_local_timezone(*zone).latest()?.timestamp_micros())
-        }
-    }
 }
 
 pub(crate) fn round_to_microseconds(nanoseconds: i128) -> i128 {

@@ -27,10 +27,7 @@ impl NullNumbers {
             };
             Some((parse_value(text).filter(|_| is_spelling)?, integer.is_ok()))
         };
-        let entries = match options.version.precedes_release_0_3() {
-            false => options.null_texts.iter().filter_map(parse_entry).collect(),
-            true => Vec::new(),
-        };
+        let entries = options.null_texts.iter().filter_map(parse_entry).collect();
         Self { entries }
     }
 

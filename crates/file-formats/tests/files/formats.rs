@@ -6,8 +6,8 @@ use arrow::array::*;
 use flate2::{Compression, write::GzEncoder};
 use parquet::arrow::ArrowWriter;
 use tallyhouse_file_formats::{
-    ColumnTotals, DateOrder, InputError, InputNames, QuotedEmpty, ReadOptions, ReaderVersion,
-    Source, propose_schema, read_file,
+    ColumnTotals, DateOrder, InputError, InputNames, QuotedEmpty, ReadOptions, Source,
+    propose_schema, read_file,
 };
 use tallyhouse_schema::{Column, DataType, Role, TableSchema, Value};
 use tempfile::NamedTempFile;
@@ -653,37 +653,6 @@ fn text_inputs_have_bounded_records_and_batches() {
             row_counts.iter().all(|count| *count <= 4_096),
             "{row_counts:?}"
         );
-    }
-}
-
-#[test]
-fn release_0_1_readings_are_reproduced() {
-    let options = ReadOptions {
-        allows_missing_columns: true,
-        ignores_extra_columns: true,
-        ..ReadOptions::default()
-    };
-    let earlier = ReadOptions {
-        version: ReaderVersion::Release0_1Uncorrected,
-        ..options.clone()
-    };
-    for (data_type, content, expected) in [
-        (TEXT, "a,\na,b\nx,y\n", "b,a\n,a\n,x\n"),
-        (
-            DataType::Timestamp,
-            "a\n2024-01-01 10:00:00.0000025",
-            "a\n2024-01-01 10:00:00.000003",
-        ),
-        (
-            DataType::TimestampTz,
-            "a\n2024-07-01 10:00 CET",
-            "a\n2024-07-01 08:00Z",
-        ),
-    ] {
-        let schema = build_schema(&[("a", data_type), ("b", TEXT)]);
-        let expected = read_rows(expected, &schema, &options).unwrap();
-        assert_eq!(read_rows(content, &schema, &earlier).unwrap(), expected);
-        assert_ne!(read_rows(content, &schema, &options), Ok(expected));
     }
 }
 

@@ -8,7 +8,7 @@ use parquet::{
     file::{metadata::KeyValue, writer::SerializedFileWriter},
     schema::parser::parse_message_type,
 };
-use tallyhouse_file_formats::{ReadOptions, ReaderVersion};
+use tallyhouse_file_formats::ReadOptions;
 use tallyhouse_schema::{DataType, MICROSECONDS_PER_DAY, Value};
 use tallyhouse_sql::Datum;
 
@@ -56,17 +56,14 @@ fn parse_value(text: &str, data_type: DataType) -> Value {
     Datum::from(text).to_value(data_type).unwrap()
 }
 
-fn read_value(file: &[u8], data_type: DataType, version: ReaderVersion) -> Result<Value, String> {
-    let options = ReadOptions {
-        version,
-        ..ReadOptions::default()
-    };
+fn read_value(file: &[u8], data_type: DataType) -> Result<Value, String> {
+    let options = ReadOptions::default();
     let rows = read_rows(file, &build_schema(&[("x", data_type)]), &options);
     rows.map(|rows| rows[0][0].clone())
         .map_err(|error| error.to_string())
 }
 
-/// `stored` is the value without `metadata`, as release 0.3 read it.
+/// `stored` is the value without `metadata`.
 fn decode_time(
     column: &str,
     stored: &str,
@@ -77,11 +74,7 @@ fn decode_time(
         panic!("stored is {stored:?}, expected a date or timestamp");
     };
     let file = build_file(column, ticks as i64, metadata);
-    assert_eq!(
-        read_value(&file, data_type, ReaderVersion::Release0_3),
-        Ok(Value::Integer(ticks))
-    );
-    read_value(&file, data_type, ReaderVersion::Current)
+    read_value(&file, data_type)
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use super::CsvParser;
 use crate::{
-    InputError, ReaderVersion, ShellLines,
+    InputError, ShellLines,
     csv::{
         later_headers::LaterHeader,
         records::Field,
@@ -36,7 +36,7 @@ impl CsvParser {
         follows_header: bool,
         notes: &mut RowNotes,
     ) -> Result<RecordKind, InputError> {
-        if self.is_blank_record(fields, self.options.version) {
+        if self.is_blank_record(fields, false) {
             let may_be_null = self.options.empty_rows.is_none()
                 && fields.len() == 1
                 && matches!(self.targets[..], [Some(target)] if self.parsers[target].column.is_nullable)
@@ -46,10 +46,8 @@ impl CsvParser {
                 false => Ok(RecordKind::Blank),
             };
         }
-        notes.differs_from_release_0_2 |= self.is_blank_record(fields, ReaderVersion::Release0_2);
-        let Some(header) = (self.find_repeated_header(fields))
-            .filter(|_| self.options.version != ReaderVersion::Release0_1Uncorrected)
-        else {
+        notes.differs_from_release_0_2 |= self.is_blank_record(fields, true);
+        let Some(header) = self.find_repeated_header(fields) else {
             return self.classify_filled_record(text, fields, follows_header);
         };
         if !self.is_valid_row(fields) {
@@ -110,8 +108,7 @@ impl CsvParser {
     }
 
     pub(super) fn recognizes_shell_lines(&self) -> bool {
-        self.options.version == ReaderVersion::Current
-            && self.options.shell_lines != Some(ShellLines::Keep)
+        self.options.shell_lines != Some(ShellLines::Keep)
     }
 
     /// Returns false while the column types are unknown.

@@ -2,7 +2,7 @@
 
 use super::CsvParser;
 use crate::{
-    InputError, ReaderVersion,
+    InputError,
     csv::{
         header::{MAX_SAMPLE_BYTES, Position, Record},
         records::Field,
@@ -43,9 +43,6 @@ impl CsvParser {
         mut self,
         reader: &mut BlockReader,
     ) -> Result<Self, InputError> {
-        if self.options.version != ReaderVersion::Current {
-            return Ok(self);
-        }
         let mut position = Position {
             offset: 0,
             line: reader.get_next_line(),
@@ -61,7 +58,7 @@ impl CsvParser {
         {
             position = row.end;
             if self.find_repeated_header(&row.fields).is_some()
-                || self.is_blank_record(&row.fields, self.options.version)
+                || self.is_blank_record(&row.fields, false)
             {
                 continue;
             }
