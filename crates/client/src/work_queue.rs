@@ -2,11 +2,13 @@
 //!
 //! Each thread faults in a heap of several megabytes, which can take longer than ten answers. So there
 //! are few threads, and a job goes to the one that ran last. The runtime's pool rotates its threads.
+//! The clients of a process share their idle threads, since a proxy or a benchmark can have thousands.
 
 use std::{
     collections::{BTreeMap, HashMap},
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::{Arc, Weak, mpsc},
+    process,
+    sync::{Arc, LazyLock, Weak, mpsc},
     time::{Duration, Instant},
 };
 
@@ -36,6 +38,10 @@ const INTERVAL_SAMPLE_COUNT: u32 = 32;
 const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 type Job = Box<dyn FnOnce() + Send>;
+/// The queue that a thread serves, and the thread's ID in it.
+type Assignment = (Weak<Mutex<QueueState>>, u64);
+/// A stack of the channels that activate idle threads.
+type IdleThreads = Arc<Mutex<Vec<mpsc::SyncSender<Assignment>>>>;
 
 /// Runs the cheapest job first, on few threads.
 #[derive(Clone)]
@@ -52,8 +58,7 @@ struct QueueState {
     jobs: BTreeMap<(Instant, u64), (Duration, Job)>,
     /// For each active thread, when its job stops counting as short.
     slice_ends: HashMap<u64, Instant>,
-    /// A stack of the channels that activate an idle thread under a new ID.
-    idle_threads: Vec<mpsc::SyncSender<u64>>,
+    idle_threads: IdleThreads,
     /// The last completion of a job, or the end of an idle period.
     last_progress: Option<Instant>,
     /// The mean time from one such event to the next completion.
@@ -111,7 +116,14 @@ impl QueueState {
 impl Default for WorkQueue {
     fn default() -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        Self::new(core_count, TIME_SLICE)
+        static SHARED: LazyLock<(u32, IdleThreads)> =
+            LazyLock::new(|| (process::id(), IdleThreads::default()));
+        let queue = Self::new(core_count, TIME_SLICE);
+        // A forked process has none of its parent's threads.
+        if SHARED.0 == process::id() {
+            queue.0.lock().idle_threads = SHARED.1.clone();
+        }
+        queue
     }
 }
 
@@ -198,16 +210,19 @@ impl WorkQueue {
         // A runtime with paused time must know of the work, and must not wait for an idle thread.
         if state.is_temporary || Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread
         {
-            tokio::task::spawn_blocking(move || run_thread(&queue, thread_id, None));
+            tokio::task::spawn_blocking(move || run_jobs(&queue, thread_id, || ()));
             return;
         }
-        while let Some(thread) = state.idle_threads.pop() {
-            if thread.send(thread_id).is_ok() {
-                return;
-            }
+        let idle_threads = state.idle_threads.clone();
+        let activate =
+            |thread: mpsc::SyncSender<_>| thread.send((queue.clone(), thread_id)).is_ok();
+        let mut stack = idle_threads.lock();
+        if std::iter::from_fn(|| stack.pop()).any(activate) {
+            return;
         }
+        drop(stack);
         let thread = std::thread::Builder::new().name("client-work".into());
-        let run = move || run_thread(&queue, thread_id, Some(THREAD_IDLE_TIMEOUT));
+        let run = move || run_thread((queue, thread_id), &idle_threads);
         if let Err(error) = thread.spawn(run) {
             tracing::warn!(%error, "cannot start a thread, and the waiting job tries again");
             state.slice_ends.remove(&thread_id);
@@ -215,33 +230,36 @@ impl WorkQueue {
     }
 }
 
-/// Runs jobs until `queue` is dropped, or none is assigned for `idle_timeout`.
-fn run_thread(
-    queue: &Weak<Mutex<QueueState>>,
-    mut thread_id: u64,
-    idle_timeout: Option<Duration>,
-) -> Option<()> {
+/// Runs the jobs of `queue` until it has none for this thread. Then calls `finish` under its lock.
+fn run_jobs(queue: &Weak<Mutex<QueueState>>, thread_id: u64, finish: impl FnOnce()) {
+    while let Some(queue) = queue.upgrade() {
+        let mut state = queue.lock();
+        let Some(job) = state.take_job(thread_id) else {
+            return finish();
+        };
+        drop(state);
+        _ = catch_unwind(AssertUnwindSafe(job));
+        queue.lock().record_completion(Instant::now());
+    }
+}
+
+/// Serves one queue after another, until its queue is dropped or none has needed it for a long time.
+fn run_thread(mut assignment: Assignment, idle_threads: &IdleThreads) -> Option<()> {
     loop {
         let (sender, receiver) = mpsc::sync_channel(1);
-        loop {
-            let queue = queue.upgrade()?;
-            let mut state = queue.lock();
-            let Some(job) = state.take_job(thread_id) else {
-                state.idle_threads.extend(idle_timeout.map(|_| sender));
-                break;
-            };
-            drop(state);
-            _ = catch_unwind(AssertUnwindSafe(job));
-            queue.lock().record_completion(Instant::now());
-        }
-        thread_id = receiver.recv_timeout(idle_timeout?).ok().or_else(|| {
-            // Under the lock, no ID can arrive between the last read and the end of the channel.
-            let queue = queue.upgrade()?;
-            let _state = queue.lock();
-            let last_id = receiver.try_recv().ok();
-            drop(receiver);
-            last_id
-        })?;
+        run_jobs(&assignment.0, assignment.1, || {
+            idle_threads.lock().push(sender)
+        });
+        assignment = receiver
+            .recv_timeout(THREAD_IDLE_TIMEOUT)
+            .ok()
+            .or_else(|| {
+                // Under the lock, no assignment can arrive between the last read and the end of the channel.
+                let _stack = idle_threads.lock();
+                let last_assignment = receiver.try_recv().ok();
+                drop(receiver);
+                last_assignment
+            })?;
     }
 }
 
@@ -320,6 +338,18 @@ mod tests {
             threads.insert(job.await.unwrap());
         }
         assert_eq!(threads.len(), 1);
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_thousand_clients_that_take_turns_share_their_threads() {
+        let queues = Vec::from_iter((0..1_000).map(|_| WorkQueue::default()));
+        let mut threads = std::collections::HashSet::new();
+        for queue in &queues {
+            let job = queue.run_job(Duration::ZERO, || std::thread::current().id());
+            threads.insert(job.await.unwrap());
+        }
+        // A job can start before the thread of the previous one is idle.
+        assert!(threads.len() < 200, "{} threads", threads.len());
     }
 
     #[tokio::test]
