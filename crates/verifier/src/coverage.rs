@@ -8,6 +8,7 @@ use tallyhouse_schema::VectorIndex;
 
 use crate::{
     Answer, AnswerError, BoundView, CompiledQuery, FinalStep, GenerationProof, SegmentScope,
+    parallel::map_pieces,
 };
 
 /// The untrusted inputs of the scans of a whole plan, or of one of its parts.
@@ -71,16 +72,13 @@ pub(crate) fn build_statements<'a>(
         let own_scans = (scans.iter().enumerate()).filter(|(index, _)| get_part(*index) == part);
         let indexes = own_scans.clone().map(|(_, (indexes, ..))| *indexes);
         let cover = resolve_cover(indexes, &units, is_required)?;
-        for ((index, (_, covers, code_limits)), units) in own_scans.zip(cover) {
-            let (statement, _) = query.build_covered_statement(
-                &units,
-                inputs.vectors,
-                covers,
-                code_limits,
-                views,
-            )?;
-            statements.insert(index, (query.circuit(), statement));
-        }
+        let built = map_pieces(own_scans.zip(cover).collect(), |((index, scan), units)| {
+            let ((_, covers, code_limits), vectors) = (scan, inputs.vectors);
+            let (statement, _) =
+                query.build_covered_statement(&units, vectors, covers, code_limits, views)?;
+            Ok((index, (query.circuit(), statement)))
+        });
+        statements.extend(built?);
     }
     match statements.len() == scans.len() {
         true => Ok(statements.into_values().collect()),

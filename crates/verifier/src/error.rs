@@ -3,13 +3,15 @@
 use tallyhouse_circuit::CircuitError;
 use tallyhouse_ledger_types::{GenerationId, ProofError};
 use tallyhouse_opening::VerifyError;
-use tallyhouse_primitives::{Digest, codec::DecodeError};
+use tallyhouse_primitives::{Digest, InvariantError, codec::DecodeError};
 use tallyhouse_views::CoverError;
 
 use crate::ANSWER_FORMAT_VERSION;
 
 #[derive(Debug, thiserror::Error)]
 pub enum AnswerError {
+    #[error(transparent)]
+    Invariant(#[from] InvariantError),
     #[error(transparent)]
     Decode(#[from] DecodeError),
     #[error("the answer has format version {0}, expected 1 to {ANSWER_FORMAT_VERSION}")]

@@ -32,6 +32,7 @@ mod generation_audit;
 mod generations;
 mod join;
 mod layout_check;
+mod parallel;
 mod query;
 mod retractions;
 mod sources;

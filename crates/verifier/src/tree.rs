@@ -8,11 +8,11 @@ use tallyhouse_circuit::{
 };
 use tallyhouse_opening::{BatchVerifier, VerifierKey};
 use tallyhouse_plan::QueryResult;
-use tallyhouse_primitives::Digest;
+use tallyhouse_primitives::{Digest, require_item};
 
 use crate::{
-    Answer, AnswerError, CompiledQuery, DeferredEquations, FinalStep, PieceCache, RangeStep,
-    ReductionProofs,
+    Answer, AnswerError, CompiledQuery, DeferredEquations, FinalStep, Piece, PieceCache, RangeStep,
+    ReductionProofs, parallel::map_pieces,
 };
 
 /// Returns the key of a piece in a [`PieceCache`].
@@ -23,28 +23,37 @@ pub(crate) fn compute_verdict_key(statement: &PieceStatement, proof: &PieceProof
 /// Returns equations under which `answer.result` follows from the scans in `statements`, each counted
 /// exactly once: one for each piece, and then that of a whole final step. Each follows the circuit of `query`
 /// or of the part that has built it. For a side of a join, the equations prove only the `hidden_roots`.
-pub(crate) fn reduce_tree(
+pub(crate) fn reduce_tree<'a>(
     key: &VerifierKey,
     query: &CompiledQuery,
-    answer: &Answer,
-    statements: &[(&QueryCircuit, PieceStatement)],
+    answer: &'a Answer,
+    statements: &'a [(&QueryCircuit, PieceStatement)],
     cache: &impl PieceCache,
 ) -> Result<DeferredEquations, AnswerError> {
     let mut batch = BatchVerifier::new(key);
-    let mut new_verdicts = Vec::new();
-    let mut verify_once = |cache_key, verify: &mut dyn FnMut() -> Result<VerifiedPiece, _>| {
-        let outputs = match cache.get_piece(&cache_key) {
-            Some(outputs) => outputs,
-            None => verify().inspect(|x| new_verdicts.push((cache_key, x.clone())))?,
-        };
-        Ok::<_, AnswerError>(Arc::new(outputs))
-    };
-    // The circuit and the outputs of each piece and merge, until a merge takes them.
-    let mut roots = Vec::new();
-    for (piece, (circuit, statement)) in answer.pieces.iter().zip(statements) {
+    let look_up = |(piece, (_, statement)): (&'a Piece, &'a (_, PieceStatement))| {
         let cache_key = compute_verdict_key(statement, &piece.proof);
-        let mut verify = || Ok(verify_piece(statement, &piece.proof, &mut batch)?);
-        roots.push(Some((*circuit, verify_once(cache_key, &mut verify)?)));
+        (
+            cache_key,
+            cache.get_piece(&cache_key),
+            statement,
+            &piece.proof,
+        )
+    };
+    let pieces = Vec::from_iter(answer.pieces.iter().zip(statements).map(look_up));
+    let missing = Vec::from_iter(pieces.iter().filter(|(_, cached, ..)| cached.is_none()));
+    let verified = map_pieces(missing, |(cache_key, _, statement, proof)| {
+        let mut equations = BatchVerifier::new(key);
+        let outputs = verify_piece(statement, proof, &mut equations)?;
+        Ok(((*cache_key, outputs), equations))
+    })?;
+    let (mut new_verdicts, equations): (Vec<_>, Vec<_>) = verified.into_iter().unzip();
+    equations.into_iter().for_each(|x| batch.merge(x));
+    // The circuit and the outputs of each piece and merge, until a merge takes them.
+    let (mut roots, mut new_outputs) = (Vec::new(), new_verdicts.iter().map(|(_, x)| x.clone()));
+    for ((_, cached, ..), (circuit, _)) in pieces.into_iter().zip(statements) {
+        let outputs = require_item(cached.or_else(|| new_outputs.next()))?;
+        roots.push(Some((*circuit, Arc::new(outputs))));
     }
     for merge in &answer.merges {
         let children = merge.children.iter().map(|index| {
@@ -59,10 +68,12 @@ pub(crate) fn reduce_tree(
         let statement = MergeStatement::new(children);
         let content = (statement.compute_digest(circuit), &merge.proof);
         let cache_key = Digest::hash_value("tallyhouse/verified-merge/v4", &content);
-        let mut verify = || {
-            (statement.verify_outputs(circuit, &merge.proof, &mut batch)).map_err(AnswerError::from)
+        let outputs = match cache.get_piece(&cache_key) {
+            Some(outputs) => outputs,
+            None => (statement.verify_outputs(circuit, &merge.proof, &mut batch))
+                .inspect(|outputs| new_verdicts.push((cache_key, outputs.clone())))?,
         };
-        roots.push(Some((circuit, verify_once(cache_key, &mut verify)?)));
+        roots.push(Some((circuit, Arc::new(outputs))));
     }
     let pieces = Vec::from_iter(roots.into_iter().flatten().map(|(_, outputs)| outputs));
     let statement = FinalStatement {
