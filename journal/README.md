@@ -104,6 +104,7 @@ Each file records one decision: the problem, the options with their measurements
 - [The cost of a scanned row](scan-cost.md)
 - [Strategies for the scans of other workloads](scan-strategies.md)
 - [One scheduler](scheduler.md)
+- [The slowest 1% on 300 nodes](short-pieces.md)
 - [Security review](security-review.md)
 - [Separators, indexes on several columns, and default indexes](separators.md)
 - [Setup A: sixty machines with AVX2](setup-a.md)

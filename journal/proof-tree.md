@@ -121,7 +121,7 @@ Wrong guesses about `date-picker`, whose answer for the busiest port has 1.25 MB
 | A wide scan | Pieces within the scheduler's limits of time and memory, on all holders |
 | A plan is repeated | Only the units that no cached piece covers. Those that final steps keep scanning become a piece, and a new piece absorbs smaller ones, so their number stays small |
 | A client repeats a statement whose plan has changed only for new dictionary values, as under `LIKE` | Once, pieces with [code limits](../docs/internals/circuits.md#statements-and-sharing). After that, only the uncovered units |
-| More than 64 pieces, or a repeated plan whose pieces slow its final step | **Merges**, from hidden partial results to one, on any holder |
+| More than 64 pieces that a final step would read for over 60 ms, or a repeated plan whose pieces slow its final step | **Merges**, from hidden partial results to one, on any holder |
 | The final step needs over a second, or more memory than a job has | One final step for each [range of group keys](../docs/internals/circuits.md#operators-and-why-they-are-sound), on all holders |
 | The same, mostly for a `COUNT(DISTINCT)` or for hidden inner groups | One [reduction](../docs/internals/circuits.md#operators-and-why-they-are-sound) for each range of values, on all holders, and a small final step |
 | A statement has a coarser plan with the same filter, as in a `ROLLUP` | Only its final step, over the finer plan's pieces |

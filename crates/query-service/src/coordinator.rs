@@ -17,6 +17,7 @@ mod reductions;
 mod size_check;
 mod strategy;
 mod stream;
+mod table_memory;
 mod tail;
 mod teams;
 mod tree;

@@ -66,7 +66,7 @@ pub(crate) use self::{
         JOB_TIMEOUT, Job, JobDescription, JobError, JobService, compute_hedge_delay, join_jobs,
         register_job,
     },
-    load::MIN_SPEEDUP,
+    speed::find_median,
     teams::{JobGroup, TeamChoice},
 };
 
@@ -215,12 +215,16 @@ impl Scheduler {
     /// `query_cpu_time` would use all `holder_count` nodes that hold its rows.
     /// Other nodes are assumed to have this node's memory.
     pub fn get_job_limit(&self, query_cpu_time: Duration, holder_count: usize) -> JobCost {
-        // Jobs use cores better than the threads of one job do.
-        let max_job_count = (3 * holder_count.max(1) * self.thread_count).div_ceil(4) as u32;
+        let max_job_count = self.count_parallel_jobs(holder_count) as u32;
         JobCost {
             cpu_time: MIN_JOB_LIMIT.max(query_cpu_time / max_job_count),
             memory_bytes: get_max_task_bytes(self.memory.get_limit(Consumer::Proving)),
         }
+    }
+
+    /// Counts the jobs of one query that `holder_count` nodes are expected to run at once, on one thread each.
+    pub fn count_parallel_jobs(&self, holder_count: usize) -> usize {
+        (3 * holder_count.max(1) * self.thread_count).div_ceil(4)
     }
 
     fn check_memory(&self, cost: JobCost) -> Result<(), RpcError> {

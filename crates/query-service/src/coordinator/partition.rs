@@ -8,7 +8,7 @@ use std::{
 
 use tallyhouse_primitives::{Digest, NodeId};
 
-use crate::{scheduler::MIN_SPEEDUP, units::PieceUnits};
+use crate::units::PieceUnits;
 
 /// A query with fewer pieces gains more from those that its coordinator proves itself.
 const MIN_COMMON_PIECES: usize = 8;
@@ -22,6 +22,8 @@ pub struct PieceCosts {
     pub row_seconds: f64,
     /// The time in which the coordinator receives and merges the groups of one piece.
     pub merge_seconds: f64,
+    /// The threads of all holders that the query can expect to get.
+    pub thread_count: usize,
 }
 
 /// Returns the limit on the rows of a piece with which `parts` give the earliest answer. It is
@@ -36,7 +38,6 @@ pub fn choose_piece_rows(
     affinity: Digest,
     fits_memory: impl Fn(u64) -> bool,
 ) -> u64 {
-    let holder_count = BTreeSet::from_iter(parts.iter().flat_map(|x| &x.holders)).len();
     let row_count: u64 = parts.iter().map(|part| part.row_count).sum();
     // Returns the time of the largest piece, and the serial time of all.
     let estimate_seconds = |max_row_count| {
@@ -44,8 +45,10 @@ pub fn choose_piece_rows(
             Some(rank_node(affinity, x))
         });
         let largest_row_count = pieces.iter().map(|x| x.row_count).max().unwrap_or(0);
-        // A piece gets all threads of a node only if few others need them.
-        let speedup = (holder_count as f64 / pieces.len() as f64).clamp(1.0, MIN_SPEEDUP);
+        // As measured, four threads are about twice as fast as one.
+        let speedup = (costs.thread_count as f64 / pieces.len() as f64)
+            .clamp(1.0, 4.0)
+            .sqrt();
         (
             largest_row_count as f64 * costs.row_seconds / speedup,
             pieces.len() as f64 * (SERIAL_SECONDS_PER_PIECE + costs.merge_seconds),
@@ -252,6 +255,41 @@ pub(crate) mod tests {
         let count_pieces =
             |max_row_count| partition_units(parts.clone(), max_row_count, Some).len();
         assert_eq!([8, 16].map(count_pieces), [60, 37]);
+    }
+
+    #[test]
+    fn pieces_grow_while_that_saves_more_serial_time_than_it_adds() {
+        // 60 runs of 2 units of 1,024 rows, each on the next 8 of 300 nodes.
+        let build_unit = |index: u64| {
+            let id = UnitId {
+                lane: LaneId::Bulk(index as u16),
+                first_row: 0,
+                level: Level::Segment,
+            };
+            let holders = (0..8).map(|x| (index / 2 * 8 + x) % 300);
+            build_part(id, 1_024, &Vec::from_iter(holders))
+        };
+        let parts = Vec::from_iter((0..120).map(build_unit));
+        for (unit_seconds, merge_seconds, thread_count, fitting_row_count, expected) in [
+            (3.0, 0.0, 900, u64::MAX, 1_024),
+            (0.8, 0.0, 900, u64::MAX, 2_048),
+            (0.8, 0.0, 60, u64::MAX, 1_024),
+            (0.8, 0.05, 900, u64::MAX, 4_096),
+            (0.1, 0.0, 900, u64::MAX, 4_096),
+            (0.1, 0.0, 900, 2_048, 2_048),
+        ] {
+            let costs = PieceCosts {
+                row_seconds: unit_seconds / 1_024.0,
+                merge_seconds,
+                thread_count,
+            };
+            let fits_memory = |row_count| row_count <= fitting_row_count;
+            let limit = choose_piece_rows(&parts, &costs, 1_024, Digest::default(), fits_memory);
+            assert_eq!(
+                limit, expected,
+                "{unit_seconds} s on {thread_count} threads"
+            );
+        }
     }
 
     #[test]

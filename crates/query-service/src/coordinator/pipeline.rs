@@ -154,6 +154,10 @@ impl TreeProver {
         (self.service.complete_checks(&self.query.ticket, pieces)).await?;
         let (confirmed, forged): (Vec<_>, Vec<_>) =
             (leaves.into_iter()).partition(|leaf| leaf.checked.is_confirmed());
+        for leaf in &confirmed {
+            let (row_count, byte_count) = (leaf.piece.row_count, leaf.checked.byte_count);
+            (self.table_memory.lock()).add_piece(&leaf.part, row_count, byte_count)?;
+        }
         self.check_received_trees(&confirmed).await?;
         let replace_leaf =
             |leaf: Subtree| self.obtain_scan(leaf.part, Arc::unwrap_or_clone(leaf.piece));

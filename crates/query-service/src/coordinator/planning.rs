@@ -167,6 +167,7 @@ impl QueryService {
         let costs = PieceCosts {
             row_seconds: row_cost.segment_cost.cpu_time.as_secs_f64() / row_cost.segment_rows,
             merge_seconds: merge.estimate_serial_time(row_count).as_secs_f64(),
+            thread_count: self.scheduler.count_parallel_jobs(holders.len()),
         };
         let max_bytes = job_limit.memory_bytes;
         let fits_memory = |row_count| {

@@ -18,6 +18,7 @@ use super::{
     partition::rank_node,
     planning::{PiecePlan, RowCost},
     size_check::ReceivedTrees,
+    table_memory::TableMemory,
     teams::JointOption,
 };
 use crate::{
@@ -60,6 +61,7 @@ pub struct TreeProver {
     /// The memory of the partial results, and its size.
     held: Mutex<(Option<Reservation>, u64)>,
     pub received: Mutex<ReceivedTrees>,
+    pub table_memory: Mutex<TableMemory<Option<Arc<PartId>>>>,
 }
 
 pub fn split_outputs(trees: &[Subtree]) -> (Vec<Arc<VerifiedPiece>>, Vec<&PieceSecret>) {
@@ -189,6 +191,11 @@ impl QueryService {
             admitted_time: plan.final_cost.cpu_time,
             held: Mutex::default(),
             received: Mutex::default(),
+            table_memory: Mutex::new(TableMemory::new(
+                self.memory.get_limit(Consumer::PartialResults),
+                (plan.tasks.iter())
+                    .map(|x| (x.query.compiled.get_part_id().cloned(), x.piece.row_count)),
+            )),
         });
         if let Err(denial) = query.check_partial_results() {
             prover.prepare_pieces(plan.tasks).await?;
@@ -210,13 +217,15 @@ impl QueryService {
             prover.stream_pieces(&plan.reused);
             stream.offer_pieces(plan.tasks.len());
         }
-        let (mut roots, mut early_step) =
-            (prover.obtain_roots(plan.reused, plan.tasks, plan.scan.clone())).await?;
+        let classify_error = |error| prover.table_memory.lock().classify_error(error);
+        let roots = prover.obtain_roots(plan.reused, plan.tasks, plan.scan.clone());
+        let (mut roots, mut early_step) = roots.await.map_err(classify_error)?;
         if prover.resolve_ranks(&mut roots).await? {
             early_step = None;
         }
         while needs_merges(&roots)
-            && let Some(merged) = prover.merge_level(&roots, TreeStorage::Default).await?
+            && let Some(merged) =
+                (prover.merge_level(&roots, TreeStorage::Default).await).map_err(classify_error)?
         {
             roots = merged;
         }
@@ -230,10 +239,11 @@ impl QueryService {
         for (part, row_cost) in &prover.parts {
             self.store_history(part, &roots, *row_cost, HashMap::new());
         }
-        let (roots, step) = match early_step {
-            Some(step) => step.await?,
-            None => prover.prove_final_step(roots, plan.scan, ready(())).await?,
+        let outcome = match early_step {
+            Some(step) => step.await,
+            None => prover.prove_final_step(roots, plan.scan, ready(())).await,
         };
+        let (roots, step) = outcome.map_err(classify_error)?;
         ticket.end_stage("final");
         let digests = step.list_text_digests(query.compiled.get_max_delivered_rows());
         let reserve_memory = |byte_count| prover.reserve_memory(byte_count);

@@ -18,7 +18,7 @@ const CORE_RANGE: (f64, f64) = (0.05, 256.0);
 const MAX_STEAL_PERCENT: u8 = 90;
 const MAX_BACKGROUND_SLOWDOWN: f64 = 10.0;
 /// What one job gains from the threads of an idle node.
-pub const MIN_SPEEDUP: f64 = 2.0;
+pub(super) const MIN_SPEEDUP: f64 = 2.0;
 /// A machine has more than a burst to absorb if its cores have been this busy over several seconds,
 /// the work that precedes a query included.
 const SATURATED_SHARE: f64 = 0.9;

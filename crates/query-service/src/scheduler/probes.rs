@@ -83,8 +83,11 @@ impl Scheduler {
 
     /// Returns whether `node` is penalized, or seems to be down. No query waits for its load.
     pub fn is_avoided(&self, node: NodeId) -> bool {
-        self.failover.is_penalized(node)
-            || (self.find_silence_start(node)).is_some_and(|x| x.elapsed() > MIN_SILENCE_TIME)
+        self.failover.is_penalized(node) || self.is_down(node)
+    }
+
+    pub(super) fn is_down(&self, node: NodeId) -> bool {
+        (self.find_silence_start(node)).is_some_and(|start| start.elapsed() > MIN_SILENCE_TIME)
     }
 
     /// Returns the state of the jobs with `keys` on `node`, and refreshes its load.

@@ -83,7 +83,8 @@ impl Scheduler {
         self.get_time_factor(node) / self.get_time_factor(self.node)
     }
 
-    /// Returns those of a table's `coordinators` that clients should try last. They are under half.
+    /// Returns those of a table's `coordinators` that clients should try last: the slow ones, and those
+    /// that each client would otherwise have to find faulty by itself.
     pub fn list_slow_coordinators(&self, mut coordinators: Vec<NodeId>) -> Vec<NodeId> {
         let own_steal_factor = compute_steal_factor(self.queue.lock().steal_percent);
         let estimate_time = |node: &NodeId| {
@@ -94,7 +95,8 @@ impl Scheduler {
             steal_factor * self.get_time_factor(*node)
         };
         let median = find_median(coordinators.iter().map(estimate_time)).unwrap_or(1.0);
-        coordinators.retain(|node| estimate_time(node) > MIN_SLOW_RATIO * median);
+        let is_faulty = |node: NodeId| self.failover.has_forger(node.cluster) || self.is_down(node);
+        coordinators.retain(|x| estimate_time(x) > MIN_SLOW_RATIO * median || is_faulty(*x));
         coordinators
     }
 }

@@ -379,11 +379,12 @@ impl Node {
         let topology = self.network.topology;
         let row_seconds = query.unit_seconds.unwrap_or(SMALL_UNIT_SECONDS) / UNIT_ROWS as f64;
         let parts = self.list_parts(query, row_seconds);
+        let holders = BTreeSet::from_iter(parts.iter().flat_map(|part| &part.holders));
         let costs = PieceCosts {
             row_seconds: row_seconds * query.estimate_ratio,
             merge_seconds: 0.0,
+            thread_count: self.scheduler.count_parallel_jobs(holders.len()),
         };
-        let holders = BTreeSet::from_iter(parts.iter().flat_map(|part| &part.holders));
         let estimate = Duration::from_secs_f64(query.scan_seconds * query.estimate_ratio);
         let limit = self.scheduler.get_job_limit(estimate, holders.len());
         let [limit_rows, fitting_rows] = [limit.cpu_time, topology.max_job_time]

@@ -105,6 +105,24 @@ async fn a_coordinator_sends_no_further_jobs_to_holders_that_lack_the_rows() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_coordinator_reports_those_that_it_has_found_faulty_until_they_recover() {
+    let (network, mut traffic) = (start_network(), Traffic::new(17));
+    (network.faults.lock()).extend([(3, Fault::Partitioned), (5, Fault::Forging)]);
+    let (_, query) = &mut traffic.add_queries(0.0..1.0, 1.0, SELECTIVE)[0];
+    (query.runs, query.scan_seconds) = (0..60, SCAN_SECONDS);
+    (Client::new(&network).send_to_coordinator(0, query).await).unwrap();
+    let scheduler = network.schedulers.lock()[0].clone();
+    let list_clusters = || {
+        let nodes = scheduler.list_slow_coordinators(Topology::SIXTY_MACHINES.list_coordinators());
+        Vec::from_iter(nodes.iter().map(|node| node.cluster.0))
+    };
+    network.faults.lock().clear();
+    assert_eq!(list_clusters(), [3, 5]);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(list_clusters(), [5]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_scans_of_one_node_do_not_delay_the_cheaper_queries_of_its_siblings() {
     let network = start_network();
     let outcomes = generate_mixed_traffic(10, 1.0)
