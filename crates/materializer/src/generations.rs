@@ -51,12 +51,8 @@ use tallyhouse_rpc::{RpcError, ServiceContext};
 use tallyhouse_runtime::{ThreadPriority, configure_thread_pool};
 
 use self::{
-    building::Merge,
-    compactor::Compactor,
-    cuboids::HeldCells,
-    inventory::Inventory,
-    memory::{Directories, TaskMemory},
-    peers::Peers,
+    building::Merge, compactor::Compactor, cuboids::HeldCells, inventory::Inventory,
+    memory::Directories, peers::Peers,
 };
 pub use self::{
     cuts::{MergePlan, PageRun, SourceOutline},
@@ -65,7 +61,10 @@ pub use self::{
     run::{RowBuckets, RunDerivation},
     shard::{DerivedShard, ShardDerivation},
 };
-use crate::Materializer;
+use crate::{
+    Materializer,
+    task_memory::{TaskKind, TaskMemory},
+};
 
 /// How long a node that has sent a false proof or false data does not count as a holder.
 const FORGERY_BACKOFF: Duration = Duration::from_secs(600);
@@ -113,7 +112,7 @@ impl Generations {
             inventory: Inventory::new(context.node),
             peers: Peers::new(context.pool.clone()),
             directories: Directories::new(context.memory.clone()),
-            task_memory: TaskMemory::new(context.memory.clone()),
+            task_memory: TaskMemory::new(context.memory.clone(), TaskKind::Merge),
             held_cells: HeldCells::default(),
             pending_merges: Mutex::default(),
             approved_actions: Mutex::default(),

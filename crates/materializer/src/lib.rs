@@ -36,6 +36,7 @@ mod sort_keys;
 mod sorting;
 mod store;
 mod stream_rate;
+mod task_memory;
 mod tracker;
 mod tree;
 mod usage;

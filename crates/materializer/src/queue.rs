@@ -5,13 +5,15 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tallyhouse_ledger_types::{TableId, Unit, UnitId};
-use tallyhouse_primitives::Level;
+use tallyhouse_primitives::{Geometry, Level};
 use tokio::sync::Notify;
 
 use crate::{Demand, PreparedView};
 
 /// A narrow index has at most the table's vectors divided by this.
 const NARROW_INDEX_DIVISOR: usize = 3;
+/// The last full segments of a lane whose materialized views are urgent.
+const RECENT_SEGMENT_COUNT: u64 = 2;
 
 /// The views of a unit that are derived and attested together, from the most urgent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -81,9 +83,20 @@ impl UnitJob {
     }
 
     /// Every query scans a streamed block in full until its views are attested, so deriving those
-    /// that queries read saves more than it costs.
-    pub fn is_urgent(&self) -> bool {
-        self.class != ViewClass::Unread && self.is_streamed_block()
+    /// that queries read saves more than it costs. Until a streamed segment has its own materialized views,
+    /// every answer reads those of all its blocks, and no merge can start. That does not apply to the backfill of
+    /// a new view, so the lane, which has `lane_row_count` rows, must have completed the segment recently.
+    pub fn is_urgent(&self, geometry: Geometry, lane_row_count: u64) -> bool {
+        let Reverse(unit) = self.unit;
+        let recent_rows = (RECENT_SEGMENT_COUNT + 1) * geometry.row_capacity(Level::Segment) as u64;
+        match self.class {
+            ViewClass::Narrow if self.level == Level::Segment => {
+                unit.lane.get_stream_set().is_some()
+                    && lane_row_count < unit.first_row + recent_rows
+            }
+            ViewClass::Narrow | ViewClass::Read => self.is_streamed_block(),
+            ViewClass::Unread => false,
+        }
     }
 }
 
@@ -106,5 +119,43 @@ impl JobQueue {
         let (job, view_count) = self.jobs.lock().pop_first()?;
         self.backlog.dec_by(view_count as i64);
         Some(job)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyhouse_ledger_types::LaneId;
+
+    use super::*;
+
+    #[test]
+    fn only_the_narrow_views_of_the_last_streamed_segments_are_urgent() {
+        let geometry = Geometry::DEFAULT;
+        let segment_rows = geometry.row_capacity(Level::Segment) as u64;
+        let list_urgent_segments = |lane, class| {
+            let is_urgent = |index: &u64| {
+                let (first_row, level) = (index * segment_rows, Level::Segment);
+                let job = UnitJob {
+                    class,
+                    level,
+                    is_signer: true,
+                    last_day: Reverse(0),
+                    unit: Reverse(UnitId {
+                        lane,
+                        first_row,
+                        level,
+                    }),
+                    table: TableId(0),
+                };
+                job.is_urgent(geometry, 10 * segment_rows + 5)
+            };
+            Vec::from_iter((0..10).filter(is_urgent))
+        };
+        assert_eq!(
+            list_urgent_segments(LaneId::Stream(0), ViewClass::Narrow),
+            [8, 9]
+        );
+        assert!(list_urgent_segments(LaneId::Stream(0), ViewClass::Read).is_empty());
+        assert!(list_urgent_segments(LaneId::Bulk(0), ViewClass::Narrow).is_empty());
     }
 }

@@ -58,7 +58,7 @@ impl Materializer {
         );
         (self.replacement_files.0.lock()).insert(rewrite.table, (rewrite.epoch, ids.clone()));
         for (id, task) in ids.into_iter().zip(tasks) {
-            let reservation = self.reserve_derivation_memory(&task.unit).await;
+            let reservation = self.reserve_derivation_memory(&task, false).await;
             let (service, state) = (self.clone(), state.clone());
             let derive_file = move || {
                 let _reservation = reservation;

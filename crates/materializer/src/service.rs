@@ -24,6 +24,7 @@ use crate::{
     queue::JobQueue,
     replacements::ReplacementFiles,
     stream_rate::StreamRates,
+    task_memory::{TaskKind, TaskMemory},
     tracker::{Changes, Tracker},
     usage::UsageLog,
     worker::Worker,
@@ -41,6 +42,8 @@ pub struct Materializer {
     pub(crate) changes: Arc<Changes>,
     /// The background jobs, and the urgent ones.
     queues: [JobQueue; 2],
+    /// For the jobs of each queue.
+    pub(crate) task_memories: [TaskMemory; 2],
     /// The files that a worker is fetching or deriving.
     pub(crate) active_files: Mutex<HashSet<Digest>>,
     pub(crate) replacement_files: ReplacementFiles,
@@ -58,6 +61,8 @@ pub fn start_service(context: ServiceContext, units: Arc<Store>) -> io::Result<A
     let service = Arc::new(Materializer {
         files: ViewStore::open(context.data_dir.join("views"), &context.memory)?.into(),
         generations: Generations::new(&context)?,
+        task_memories: [TaskKind::BackgroundView, TaskKind::UrgentView]
+            .map(|kind| TaskMemory::new(context.memory.clone(), kind)),
         context,
         units,
         catalog: Catalog::new(),

@@ -219,7 +219,7 @@ impl Tracker {
         for unit in &units {
             let mut views = table.views.clone();
             views.retain(|(view, _)| view.is_kept_for_unit(policy, unit));
-            let is_complete = service.visit_unit(segment.table, unit, &views, duty);
+            let is_complete = service.visit_unit(state, segment.table, unit, &views, duty);
             let is_open = unit.id.level != Level::Segment;
             if !is_complete
                 && duty == Duty::Copy
@@ -285,6 +285,7 @@ impl Materializer {
     /// Keeps the files of `unit`, and queues what `duty` requires. Returns whether it has all.
     fn visit_unit(
         &self,
+        state: &State,
         table: TableId,
         unit: &Arc<Unit>,
         views: &[(Arc<PreparedView>, Demand)],
@@ -315,7 +316,12 @@ impl Materializer {
         }
         for (index, job) in jobs.into_iter().enumerate() {
             if missing_counts[index] > 0 {
-                (self.get_queue(job.is_urgent())).insert_job(job, missing_counts[index]);
+                let lane_row_count = state
+                    .find_lane(table, unit.id.lane)
+                    .map_or(0, |x| x.row_count);
+                let is_urgent = job.is_urgent(state.genesis().geometry(), lane_row_count);
+                self.get_queue(is_urgent)
+                    .insert_job(job, missing_counts[index]);
             } else if lacks_attestation[index] && duty == Duty::Attest {
                 self.unattested.insert_batch((table, unit.id, job.class));
             }

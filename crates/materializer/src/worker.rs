@@ -13,16 +13,17 @@ use rayon::ThreadPool;
 use tallyhouse_ledger::State;
 use tallyhouse_ledger_types::{StateReader, TableId, Unit};
 use tallyhouse_primitives::{Digest, Level, NodeId};
-use tallyhouse_runtime::{Consumer, Reservation};
+use tallyhouse_runtime::Consumer;
 use tallyhouse_storage::StorageError;
 use tokio::{sync::Semaphore, task::JoinSet};
 
 use crate::{
     BlockView, Derivation, Materializer, PreparedView,
     exchange::{Claim, Exchange, Step},
-    queue::{JobQueue, UnitJob},
+    queue::{JobQueue, UnitJob, ViewClass},
     slots::Slots,
     store::compute_file_id,
+    task_memory::TaskReservation,
 };
 
 /// From this many tasks on, a worker starts one more unit per interval, and only if threads are idle.
@@ -38,7 +39,9 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(75);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// The sort keys, the order, and the vectors that are committed to together.
-const BYTES_PER_ROW: u64 = 192;
+const BYTES_PER_ROW: usize = 192;
+/// The same for a view of [`ViewClass::Narrow`].
+const BYTES_PER_NARROW_ROW: usize = 64;
 
 /// One view of one unit that this node stores.
 #[derive(Clone)]
@@ -217,7 +220,10 @@ impl Worker {
         if !was_attested && task.unit.find_attestation(task.view.id).is_some() {
             return Some(Duration::ZERO);
         }
-        let _reservation = self.service.reserve_derivation_memory(&task.unit).await;
+        let _reservation = self
+            .service
+            .reserve_derivation_memory(task, self.is_urgent)
+            .await;
         let (pool, own_task) = (self.pool.clone(), task.clone());
         let job = move || pool.install(|| service.derive_file(&state, id, &own_task, claim));
         let start = Instant::now();
@@ -253,11 +259,20 @@ impl Worker {
 }
 
 impl Materializer {
-    pub(crate) async fn reserve_derivation_memory(&self, unit: &Unit) -> Option<Reservation> {
-        let (memory, consumer) = (&self.context.memory, Consumer::ViewDerivation);
-        let byte_count = BYTES_PER_ROW * u64::from(unit.row_count);
-        let reservation = memory.reserve(consumer, byte_count.min(memory.get_limit(consumer) / 2));
-        reservation.await.ok()
+    pub(crate) async fn reserve_derivation_memory(
+        &self,
+        task: &ViewTask,
+        is_urgent: bool,
+    ) -> Option<TaskReservation> {
+        let row_bytes = match task.job.class {
+            ViewClass::Narrow => BYTES_PER_NARROW_ROW,
+            ViewClass::Read | ViewClass::Unread => BYTES_PER_ROW,
+        };
+        let memory = &self.task_memories[usize::from(is_urgent)];
+        (memory
+            .reserve_memory(row_bytes * task.unit.row_count as usize)
+            .await)
+            .ok()
     }
 
     /// Returns the blocks of a segment with this node's copies of a materialized view.

@@ -290,7 +290,10 @@ impl Compactor {
             let kept_count = shards
                 .first()
                 .map_or(0, |x| x.task.get_max_concurrency(false) + 1);
-            duties.tasks.extend(select_stolen_tasks(shards, kept_count));
+            for task in select_stolen_tasks(shards, kept_count) {
+                tracing::debug!(task = ?task.get_key(), "a shard is due to be stolen");
+                duties.tasks.push(task);
+            }
         }
         self.duties = duties;
         self.publish_duties();

@@ -1,4 +1,4 @@
-//! The shares of the node's memory pool that generations use.
+//! The share of the node's memory pool that the directories of generations use.
 
 use std::{collections::HashMap, sync::Arc};
 
@@ -6,7 +6,6 @@ use moka::sync::Cache;
 use parking_lot::RwLock;
 use tallyhouse_primitives::Digest;
 use tallyhouse_runtime::{Consumer, MemoryError, MemoryPool, Reservation};
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::Directory;
 use crate::{
@@ -28,14 +27,6 @@ struct DirectoryEntry {
     directory: Arc<Directory>,
     byte_count: u64,
     _reservation: Reservation,
-}
-
-/// Admits the tasks that hold rows. They wait for other nodes and for idle processors, so together they
-/// leave half of [`Consumer::ViewDerivation`] to the views that queries wait for.
-pub(super) struct TaskMemory {
-    memory: MemoryPool,
-    max_kib: u32,
-    free_kib: Semaphore,
 }
 
 impl Directories {
@@ -85,39 +76,8 @@ impl Directories {
     }
 }
 
-impl TaskMemory {
-    pub fn new(memory: MemoryPool) -> Self {
-        let max_kib = (memory.get_limit(Consumer::ViewDerivation) / 2 / 1_024)
-            .try_into()
-            .unwrap_or(u32::MAX);
-        Self {
-            memory,
-            max_kib,
-            free_kib: Semaphore::new(max_kib as usize),
-        }
-    }
-
-    pub fn get_max_bytes(&self) -> usize {
-        self.max_kib as usize * 1_024
-    }
-
-    /// Waits for the memory of one task. One that needs more than all tasks have runs alone.
-    pub async fn reserve_memory(
-        &self,
-        byte_count: usize,
-    ) -> Result<(Reservation, SemaphorePermit<'_>), MemoryError> {
-        let kib_count = byte_count.div_ceil(1_024).min(self.max_kib as usize) as u32;
-        let permit =
-            (self.free_kib.acquire_many(kib_count).await).expect("the semaphore stays open");
-        let reservation =
-            (self.memory).reserve(Consumer::ViewDerivation, u64::from(kib_count) * 1_024);
-        Ok((reservation.await?, permit))
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
     use tallyhouse_ledger_types::{Generation, GenerationId, SegmentInterval, ViewId};
     use tallyhouse_primitives::Geometry;
     use tallyhouse_schema::{Column, DataType, DayRange, Role, TableSchema};
@@ -164,18 +124,5 @@ mod tests {
         assert!((100_000..110_000).contains(&memory.get_used_bytes(Consumer::ViewCache)));
         directories.retain_directories(|_| false);
         assert!(!directories.is_full() && memory.get_used_bytes(Consumer::ViewCache) == 0);
-    }
-
-    #[tokio::test]
-    async fn tasks_never_take_the_memory_of_other_derivations() {
-        let memory = MemoryPool::new(1 << 30);
-        let tasks = TaskMemory::new(memory.clone());
-        let first = tasks.reserve_memory(1 << 30).await.unwrap();
-        let mut second = Box::pin(tasks.reserve_memory(1 << 30));
-        assert!((&mut second).now_or_never().is_none());
-        let derivation = memory.reserve(Consumer::ViewDerivation, 64 << 20);
-        assert!(matches!(derivation.now_or_never(), Some(Ok(_))));
-        drop(first);
-        assert!(second.await.is_ok());
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Each shard of an index has one *owner* that computes its commitments, which is most of its cost. Nodes
 //! hold different numbers of runs, so an idle holder computes shards from the end of a busy one's queue. Only
-//! one node may steal each shard, so no message is needed. `journal/cuboid-derivation.md` has the reasons.
+//! one node may steal each shard, so no message is needed. `journal/derivation-roofline.md` has the reasons.
 
 use std::{cmp::Reverse, collections::HashMap};
 
