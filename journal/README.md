@@ -22,6 +22,7 @@ Each file records one decision: the problem, the options with their measurements
 - [Consensus and the node's transport](consensus.md)
 - [What the fixes of 0.3.0 cost](cost-of-fixes.md)
 - [The credit window](credit-window.md)
+- [Grouping rows for hundreds of cuboids](cuboid-derivation.md)
 - [Day bounds on every date](day-bounds.md)
 - [The order of one key's answers](delivery-order.md)
 - [Deriving the views of a large load](derivation-roofline.md)

@@ -69,3 +69,29 @@ network has run this code.
 - **The backlog of a coordinator** counts every index of every run that the state lacks. It looked like a tail of its own work.
 - **Indexes without identifiers** would have about a third fewer planes. Queries that read an identifier would then scan.
 - **No blocks for a value that most rows have** would save about 3% of a run, but could make such an answer open every page.
+
+## With row noise, and uneven machines
+
+At 2 billion rows, machines had 1,900 to 5,000 core-seconds of views, so the phase took 765 s where the sum needed 439. With the perturbed columns,
+an index of a run takes 6 to 10 µs a row on one holder and 0.25 on each other, as above. Curve arithmetic is 80% of that profile, and `multiply_limbs` alone half.
+
+| Term | Share of an index with identifiers | Verdict |
+|---|---|---|
+| Blocks and the segment, for a range or a frequent key | Up to half | Kept: an opening of a wide range needs them |
+| Identifiers | About 40%: an index of a segment takes 4.8 s without them, and 8.1 with | Kept: distinct counts and look-ups read them. `INCLUDE` omits them |
+| The checks of seven holders | About 20% | Unchanged |
+| Zero digits, seeds | None: a constant plane costs no addition, and no default index has seeds | |
+
+So an index became no cheaper. Signed tables of subset sums would gain 7% by arithmetic, and lose the free zero entries of sparse planes. What remains is
+fewer indexes, which a warm-up chooses, and their spread.
+
+**Work stealing.** A run's holders each computed a fixed share, however many other runs they had. An idle holder now computes shards from the end of a busy one's queue.
+
+| Option | Verdict |
+|---|---|
+| Announce each started shard | Not built. An announcement that others honor lets a liar stall them, and needs a timeout |
+| Any idle holder takes the last shard | Not built. Seven would take the same |
+| **One other holder for each shard, and only beyond the first few of the owner's queue** | No message. An idle holder can take a seventh of each other's shards |
+
+In a unit test's model of eight holders and 352 shards, of which two holders have another run first, the run takes 62 steps in place of 88, where 55 is
+the limit. No shard is computed twice. The model has no checks, which every holder must still do. No large network has run this code.

@@ -50,6 +50,18 @@ others did, so a job went from one to the next, at 40 ms each.
 
 A longer wait of the migration was rejected. One lying holder would delay every segment's views by that time.
 
+## Waiting behind indexes
+
+At 500,000 rows/s, published answers grew from 120 to 410 KB. Reading the code showed two ways in which cheap views waited for expensive ones. Neither
+was traced in that run, and neither change was timed on a network.
+
+| Cause | Change |
+|---|---|
+| Memory is granted in order of arrival. Merges and two indexes of segments want 608 to 711 MiB of the 655 at 4 GiB, and other consumers borrow from the same region. They hold it at idle priority. A block's view, of 12 MB, queued behind them | Merges, background views and urgent views have a half, three eighths and an eighth. An urgent view also passes the queue |
+| With 64 tasks of indexes, the background worker admitted no job. Until a segment has its own materialized views, answers read those of 16 blocks, and no merge starts | Those views of a lane's last two segments are urgent. Older ones are not, so the backfill of a new view stays idle work |
+
+Deferring the default indexes of fast streams' segments was rejected. It would save about 45 cores at that rate, and ad hoc queries would then scan 32 segments, on about 80.
+
 ## Not built
 
 - **Checking materialized views.** That of a block costs less than the fixed part of a check.
