@@ -57,18 +57,18 @@ impl KeyScale {
         shifts.map(move |shift| (self.bit_count - shift).min(u32::BITS))
     }
 
-    /// Appends to each of `codes` that code of each of `values`.
+    /// Appends to each of `codes` that code of each of `values`. A damaged file can have values outside the key's
+    /// bounds. Their codes are truncated, since a dense table has no entry for them.
     pub fn append_codes(self, values: &Values, codes: &mut [Vec<u32>]) {
-        for (index, codes) in (0..).zip(codes) {
+        for ((index, codes), bit_count) in (0..).zip(codes).zip(self.iter_bit_counts()) {
             let start = codes.len();
             codes.resize(start + values.as_slice().len(), 0);
-            let (outputs, shift) = (&mut codes[start..], u32::BITS * index);
-            match shift {
-                0 => {
-                    values.update_each(outputs, |code, x| *code = x.wrapping_sub(self.min).as_u32())
-                }
-                _ => values.update_each(outputs, |code, x| {
-                    *code = ((x - self.min) >> shift).as_u32()
+            let (outputs, mask) = (&mut codes[start..], u32::MAX >> (u32::BITS - bit_count));
+            let get_offset = |value: I256| value.wrapping_sub(self.min);
+            match u32::BITS * index {
+                0 => values.update_each(outputs, |code, x| *code = get_offset(x).as_u32() & mask),
+                shift => values.update_each(outputs, |code, x| {
+                    *code = (get_offset(x) >> shift).as_u32() & mask
                 }),
             }
         }
@@ -227,6 +227,8 @@ impl CellTable {
 
 #[cfg(test)]
 mod tests {
+    use tallyhouse_primitives::IntSlice;
+
     use super::*;
 
     #[test]
@@ -238,5 +240,17 @@ mod tests {
         let codes: [&[u32]; 3] = [&[1, 0, 1, 0], &[0, 1, 0, 0], &[0, 0, 0, 1]];
         assert_eq!(table.assign_rows(&codes, 4), [0, 1, 0, 2]);
         assert_eq!(table.assign_rows(&codes, 4), [3, 1, 3, 2]);
+    }
+
+    #[test]
+    fn values_outside_their_bounds_do_not_overfill_a_dense_table() {
+        let (scale, mut codes) = (KeyScale::new((I256::new(20), I256::new(21))), [Vec::new()]);
+        scale.append_codes(
+            &Values::from_slice(IntSlice::U8(&[20, 21, 0, 99])),
+            &mut codes,
+        );
+        assert_eq!(codes, [[0, 1, 0, 1]]);
+        let mut table = CellTable::new([scale].into_iter(), 4);
+        assert_eq!(table.assign_rows(&[&codes[0]], 4), [0, 1, 0, 1]);
     }
 }
