@@ -25,9 +25,9 @@ The request overlaps the encoding of the rows. Credit in advance would hide its 
 
 | Slowest write; in the last quarter | Before | After |
 |---|---|---|
-| Twelve writers at 2.4 times a lane's capacity | 32.3; 12.8 s, in 8 lanes | 5.1; 4.7 s, in 6. One chunk that completes a block takes 4.1 s |
+| Twelve writers at 2.4 times a lane's capacity | 32.3; 12.8 s, in 8 lanes | 5.7; 5.7 s, in 6. One chunk that completes a block takes 4.1 s |
 | One writer at twice the capacity | 6.6; 1.6 s, in 4 lanes | 1.9; 1.9 s, in 5 |
-| 50,000 and 500,000 rows/s from idle, `f` = 2, one slow core a node | | 1.7 s in one lane; 1.5 s in 15 |
+| 50,000 and 500,000 rows/s from idle, `f` = 2, one slow core a node | | 1.7 s in one lane; 1.5 to 1.9 s in 15 |
 
 The simulated replicas pay as much for a block as its sequencer, and real ones under half.
 
@@ -55,10 +55,12 @@ Candidates waited 350 ms of block time, and then three blocks for a probe. Each 
 
 | Slowest write, `f` = 6, round trips of 40 ms | Without skipping | With it |
 |---|---|---|
-| One paused sequencer | 1.4 s | 1.4 s |
+| One paused sequencer | 1.4 s | 1.4 s; 1.2 s once an epoch's first probe measures the round trip |
 | Six paused in a row | 5.4 s | 1.4 s |
 | The same in an idle lane | 6.0 s | 1.4 s |
 | Six killed | 1.6 s | 0.6 s |
+
+Seven real nodes on one machine at a load average of 140 had a slowest write of 3.3 s before and 2.9 s after, beside a paused cluster, in one run each. Their medians were 1.5 and 0.7 s, so the noise exceeds the difference: **the target is shown only in simulation.**
 
 A write also waits up to a second for each silent node that it happens to ask for a receipt or the schema. The test reads from a running node: with random ones, about one run in seven took 2.2 to 2.8 s. A sequencer that answers probes, and censors or withholds a certificate, still costs about 3 s: a shorter timeout would expire whenever two faulty leaders follow each other.
 
@@ -73,6 +75,8 @@ Ten nodes with `f` = 3 and 16 lanes got ten times a lane's capacity.
 | Also: a batch is verified once, even if its call times out, and that counts as pending work | 0 |
 
 The second cause was a livelock. A batch waited behind chunks for its verification, its call timed out and cancelled the handler, and the resend started at the end of the queue.
+
+During a load on sixty machines, many probes of honest bulk sequencers failed, presumably behind rows. A peer that was recently heard from now gets 1.5 s more. With every call between nodes queued for 1.2 s, no lane of 24 replaces its sequencer, where 22 did. Giving all peers that time prolonged a load beside a dead cluster from 8.4 s to as much as 12.
 
 The allowance for wide blocks, which rested on three constants for the slowest processor, is now the measured one for a full chunk.
 

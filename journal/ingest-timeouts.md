@@ -15,7 +15,7 @@
 
 - A writer does not resend a batch that it is still uploading, for as long as that could take at 2 Mbit/s, or above 256 KiB at an eighth of that. It aborts a saved batch's copies.
 - A writer that cannot reach the sequencer sends its batches to the next candidate, which forwards them. A candidate forwards more than 64 KiB only if the sequencer lacks them.
-- Candidates probe a stream's sequencer after 250 ms without a proposal, while they hold its work and for 10 s after its last chunk. They complain if it is down, or silent for two blocks and 300 ms plus three round trips. A bulk lane has 400 ms, three blocks and 550 ms, also for its replicas.
+- Candidates probe a stream's sequencer after 250 ms without a proposal, while they hold its work and for 10 s after its last chunk. They complain if it is down, or silent for two blocks and 300 ms plus three round trips. A bulk lane has 400 ms, three blocks and 550 ms, also for its replicas, and 1.5 s more for a peer that it has recently heard from.
 - Once a replica has signed a bulk chunk, each other one gets 3 s plus twice that replica's time and twice the sequencer's build time. Then a further candidate is asked too.
 - Each timeout is extended by four times the node's own recent time to build a chunk, so saturated machines keep their sequencer.
 - Timeouts run only while the node sees new blocks, and at an eighth of the speed while it builds a chunk of that lane or has a job older than the timeout of a signed chunk. They grow by a quarter with each epoch, up to four times, and shrink as chunks are saved.

@@ -117,7 +117,7 @@ impl Pool {
         self.responses.get_meter(node).get_totals().duration
     }
 
-    pub(crate) fn has_responded_since(&self, node: NodeId, time: Instant) -> bool {
+    pub fn has_responded_since(&self, node: NodeId, time: Instant) -> bool {
         (self.round_trips.get_contact(node)).is_some_and(|contact| contact.responded_at > time)
             || self.responses.get_meter(node).get_totals().updated_at > Some(time)
     }

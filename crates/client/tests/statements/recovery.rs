@@ -198,6 +198,17 @@ async fn a_partitioned_cluster_delays_a_load_by_seconds() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_load_keeps_its_sequencers_if_their_probes_queue_for_over_a_second() {
+    let mut fixture = Fixture::start(7, 2).await;
+    fixture.network.lock_faults().node_queue_time = Duration::from_millis(1_200);
+    fixture.network.set_max_job_delay(Duration::from_secs(1));
+    println!("{:?}", fixture.time_load().await);
+    let lanes = fixture.network.ledger.state.list_lanes(fixture.table);
+    let epochs = Vec::from_iter(lanes.iter().map(|lane| lane.epoch));
+    assert_eq!(epochs, [0; 24]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn two_consecutive_faulty_sequencers_delay_a_load_by_seconds() {
     for mode in [Misbehavior::WithholdCertificate, Misbehavior::Censor] {
         let mut fixture = Fixture::start(7, 2).await;

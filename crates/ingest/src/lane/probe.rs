@@ -17,6 +17,10 @@ use crate::node::{Node, wait_until};
 const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// Bounds the time that a peer gains by answering slowly.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// A load fills the links on which probes travel. A bulk lane gives this much more to a peer that has
+/// proposed its chunk or answered within [`CONTACT_LIFETIME`], unless that has just failed a probe.
+const BULK_QUEUE_TIME: Duration = Duration::from_millis(1_500);
+const CONTACT_LIFETIME: Duration = Duration::from_secs(10);
 /// The limit on a probe while no block arrives, or while the peer's requests do.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -82,7 +86,17 @@ impl ActiveLane {
     /// `answer_time` is that of a busy peer's earlier probes.
     fn compute_probe_timeout(&self, node: &Node, peer: NodeId, answer_time: Duration) -> Duration {
         let round_trip = (node.context.pool.get_round_trip(peer)).unwrap_or(DEFAULT_ROUND_TRIP);
-        get_probe_timing(self.id).min_timeout + 3 * round_trip.max(answer_time).min(MAX_ROUND_TRIP)
+        let lane = node.get_state().get_lane(self.table, self.id);
+        let has_proposed = lane.is_ok_and(|lane| lane.get_sequencer() == peer)
+            && !self.shared.lock().chunks.is_empty();
+        let has_answered = (Instant::now().checked_sub(CONTACT_LIFETIME))
+            .is_some_and(|time| node.context.pool.has_responded_since(peer, time));
+        let may_queue = is_bulk_lane(self.id)
+            && (has_proposed || has_answered)
+            && !node.observations.silent_peers.contains(peer);
+        get_probe_timing(self.id).min_timeout
+            + 3 * round_trip.max(answer_time).min(MAX_ROUND_TRIP)
+            + BULK_QUEUE_TIME * u32::from(may_queue)
     }
 
     /// Returns whether `peer` has a pending chunk. Fails if it is down or behind the chain.

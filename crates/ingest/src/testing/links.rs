@@ -38,6 +38,8 @@ pub struct LinkFaults {
     pub fast_nodes: BTreeSet<NodeId>,
     /// The nodes that answer every call except proposals, as if their disk hung.
     pub stalled_replicas: BTreeSet<NodeId>,
+    /// The time for which each call between nodes waits in the queues of their links.
+    pub node_queue_time: Duration,
 }
 
 type BatchFilter = Box<dyn Fn(&Batch) -> bool + Send>;
@@ -162,6 +164,10 @@ impl Transport for Endpoint {
                 .map(|(_, router)| router.observe_request(caller));
             self.transfer_body(body.len(), request_observer.unwrap_or_default())
                 .await;
+            let queue_time = self.links.lock().faults.node_queue_time;
+            if caller.is_some() && !queue_time.is_zero() {
+                tokio::time::sleep(queue_time).await;
+            }
             self.transmit(Some(node)).await;
             let (run, router) = self
                 .links
