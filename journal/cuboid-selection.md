@@ -28,7 +28,7 @@ which has only indexes. Without that last tier, dropping the index of a dimensio
 A run of an index costs 96 pages beyond its rows, for its own piece. Without that, 3.3% of the published queries (percentiles at rare ports) read the
 indexes of all 60 runs, and with it none, for the same mean. With 600 pages the mean rose by a tenth.
 
-The costs of deriving are rounded from `time_views` on a loaded Zen 5 with `avx2`: 30 ns for a signer to group a row, 600 ns to merge a run's cell, 25 ns to commit to a
+The costs of deriving are rounded from `time_views` on a loaded Zen 5 with `avx2`: 45 ns for a signer to group a row, 600 ns to merge a run's cell, 25 ns to commit to a
 stored bit, and 200 ns for each vector of an index, against 400 ns to prove a row.
 
 ## Gains by the cost model
@@ -59,6 +59,24 @@ Each of these changed one thing for `freight` in a slightly earlier model, which
 The published queries, whose cost is nearly all percentiles, fall from 3.3 / 45 to 0.2 / 1.4 through histograms. So the benchmark
 no longer declares one, or any index.
 
+### The limits after a rehearsal
+
+The figures above are for the first limits: the time of 16 indexes, 30 ns to group a row, and cells of runs of 1.5 times the rows' bytes.
+At a fifth of K those filled two thirds of the disks, and took three times the target. The defaults are now 14 indexes, 45 ns and 0.75.
+With the fixed cost of a run, `freight` gets:
+
+| Limits | Cuboids | Stored | Mean / p99 |
+|---|---|---|---|
+| Default indexes only | 0 | | 56.2 / 1,036 |
+| 16 indexes, 45 ns, 1.5 | 79 | 66% | 8.6 / 187 |
+| **The defaults** | 52 | 57% | **9.8 / 210** |
+| The defaults, by coordinators | 41 | 62% | 17.6 / 398 |
+| `automatic_views_percent = 125` | 65 | 73% | 8.5 / 173 |
+| `automatic_views_percent = 200` | 131 | 89% | 7.5 / 136 |
+
+New indexes also omit identifiers that the log never reads, which are 40% of the bits that an index of `freight` commits to. The budget still charges a whole index.
+They keep the time of day: a query that reads rows reads all vectors of the time column, even for a window of whole days.
+
 ## On a network
 
 One run of `bench` on an overloaded Zen 5, so without latencies: four nodes, pages of 1,024 rows, and 8.5 million rows of `freight` in 7 days.
@@ -71,8 +89,8 @@ One run of `bench` on an overloaded Zen 5, so without latencies: four nodes, pag
 
 ## What stands in the way
 
-- **The cells of runs bind, not the final storage.** Every signer stores them until they are merged, which the budget limits to 1.5 times the rows' bytes.
-  So about 100 cuboids are chosen, where the design expected 900, and they leave a quarter of the storage unused.
+- **The cells of runs bind, not the final storage.** Every signer stores them until they are merged, which the budget limits to 0.75 times the rows' bytes.
+  So about 50 cuboids are chosen, where the design expected 900, and they leave two fifths of the storage unused.
 - **The cost still grows with the rows**: 11 times for 15 times as many. A cuboid must compress each run to about 1.5 million cells, however large its partition is.
   The remaining queries have two wide keys and two or more further conditions, and read an index.
 - **`analysts` gains a third.** Its distinct counts of identifiers and its percentiles by wide keys have no stored form.

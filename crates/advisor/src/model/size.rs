@@ -14,17 +14,17 @@ use crate::{
 
 /// Nanoseconds of one core that proves a row in [`ROW_PROOF_NS`]. `journal/cuboid-selection.md` has their sources.
 const ROW_PROOF_NS: f64 = 400.0;
-const GROUPING_NS_PER_ROW: f64 = 30.0;
+const GROUPING_NS_PER_ROW: f64 = 45.0;
 const MERGE_NS_PER_CELL: f64 = 600.0;
 const COMMITMENT_NS_PER_BIT: f64 = 25.0;
 const INDEX_NS_PER_VECTOR: f64 = 200.0;
 /// The records and calls of one generation, for each signer and each row of a segment.
 const GENERATION_NS_PER_ROW: f64 = 60.0;
 /// At a budget of 100%, all views may take as long to derive as the default indexes, and this many further ones.
-const FURTHER_INDEX_EQUIVALENTS: f64 = 5.0;
+const FURTHER_INDEX_EQUIVALENTS: f64 = 3.0;
 /// At a budget of 100%, the cells of runs, which are stored until they are merged, may take this many times the
 /// bytes of the rows.
-const MAX_TEMPORARY_SHARE: f64 = 1.5;
+const MAX_TEMPORARY_SHARE: f64 = 0.75;
 /// Other views never leave the automatic ones less than this share of each limit.
 const MIN_AVAILABLE_SHARE: f64 = 0.05;
 const CELL_COPY_COUNT: f64 = 3.0;
@@ -165,6 +165,7 @@ impl CostModel<'_> {
         bits.sum::<f64>() / 8.0
     }
 
+    /// The time is that of an index with all columns, so a narrower one shortens the derivation and buys no views.
     pub fn estimate_index_resources(&self) -> Resources {
         let (table, vector_count) = (self.table, Layout::new(self.table.schema).vector_count());
         let replicated_count = table

@@ -1,5 +1,7 @@
 //! The operations that give a table the views and indexes that suit a planned log.
 
+use std::collections::BTreeSet;
+
 use rayon::prelude::*;
 use tallyhouse_advisor::{
     ObservedQuery, Observer, RowSample, SAMPLED_SEGMENT_COUNT, SegmentDays, StoredView,
@@ -10,8 +12,8 @@ use tallyhouse_client_types::{ClientError, TableSnapshot};
 use tallyhouse_ledger_types::{
     Genesis, ManifestUnit, Operation, Replication, SegmentInterval, View,
 };
-use tallyhouse_plan::ViewKind;
-use tallyhouse_schema::ColumnIndex;
+use tallyhouse_plan::{MAX_AGGREGATES, ViewKind};
+use tallyhouse_schema::{ColumnIndex, ColumnLayout, Layout, TableSchema, VectorIndex};
 use tallyhouse_sql::{Access, Statement, parse_statement, quote_identifier};
 use tallyhouse_views::ViewLayout;
 
@@ -50,13 +52,30 @@ pub fn is_warm_up_index(view: &View) -> bool {
     view.definition.sql.starts_with(INDEX_MARKER)
 }
 
+/// Returns the columns that new indexes hold, if they can omit the identifiers and the texts, since no query has those
+/// among its `read_vectors`. Otherwise the list is empty, which stands for all columns.
+fn list_included_columns(
+    schema: &TableSchema,
+    read_vectors: &BTreeSet<VectorIndex>,
+) -> Vec<ColumnIndex> {
+    let (layout, columns) = (Layout::new(schema), RowSample::list_columns(schema));
+    let perturbed = schema.iter_perturbations().map(|(index, _)| index);
+    let held = (columns.iter().copied().chain(perturbed)).filter_map(|x| layout.get_column(x));
+    let held_vectors = BTreeSet::from_iter(held.flat_map(ColumnLayout::list_vectors));
+    match read_vectors.is_subset(&held_vectors) && columns.len() <= MAX_AGGREGATES {
+        true => columns,
+        false => Vec::new(),
+    }
+}
+
 impl ChoiceInputs<'_> {
+    /// Also returns the vectors that the queries read.
     fn observe_queries(
         &self,
         views: &[StoredView],
         segments: &[SegmentDays],
         queries: &[LoggedQuery],
-    ) -> Vec<ObservedQuery> {
+    ) -> (Vec<ObservedQuery>, BTreeSet<VectorIndex>) {
         let declared = (views.iter()).filter(|x| x.view.definition.kind != ViewKind::Automatic);
         let observer = Observer {
             sample: self.sample,
@@ -67,29 +86,41 @@ impl ChoiceInputs<'_> {
             let plans = query.plans.iter().flatten().flatten();
             let compiled =
                 plans.filter_map(|plan| compile_query(self.genesis, self.table, plan).ok());
-            let readable = compiled.filter(|x| x.can_read_generations());
+            let readable = Vec::from_iter(compiled.filter(|x| x.can_read_generations()));
             let observed = Vec::from_iter(
-                readable.filter_map(|x| observer.observe_query(owner, &x, segments)),
+                (readable.iter()).filter_map(|x| observer.observe_query(owner, x, segments)),
             );
-            vec![observed; query.occurrence_count.min(MAX_COUNTED_REPETITIONS)].concat()
+            let vectors = readable.iter().flat_map(|x| &x.manifest_query().vectors);
+            let count = query.occurrence_count.min(MAX_COUNTED_REPETITIONS);
+            (
+                vec![observed; count].concat(),
+                Vec::from_iter(vectors.copied()),
+            )
         };
-        queries.par_iter().flat_map_iter(observe_query).collect()
+        let (observed, vectors): (Vec<_>, Vec<_>) = queries.par_iter().map(observe_query).unzip();
+        (observed.concat(), vectors.into_iter().flatten().collect())
     }
 
     /// Returns the name of the index with `key_columns`, and the operation that creates it.
     fn define_index(
         &self,
         key_columns: &[ColumnIndex],
+        included_columns: &[ColumnIndex],
     ) -> Result<(String, Operation), ClientError> {
         let table = &self.table.table;
-        let (schema, table_name) = (&table.definition.schema, &table.definition.name.name);
-        let names =
-            (key_columns.iter()).map(|x| quote_identifier(&schema.columns()[usize::from(*x)].name));
-        let sql = format!(
-            "{INDEX_MARKER} CREATE INDEX ON {} ({})",
-            quote_identifier(table_name),
-            Vec::from_iter(names).join(", ")
+        let (schema, table_name) = (
+            &table.definition.schema,
+            quote_identifier(&table.definition.name.name),
         );
+        let [keys, included] = [key_columns, included_columns].map(|columns| {
+            let names =
+                (columns.iter()).map(|x| quote_identifier(&schema.columns()[usize::from(*x)].name));
+            Vec::from_iter(names).join(", ")
+        });
+        let mut sql = format!("{INDEX_MARKER} CREATE INDEX ON {table_name} ({keys})");
+        if !included.is_empty() {
+            sql += &format!(" INCLUDE ({included})");
+        }
         let Statement::CreateIndex {
             index, definition, ..
         } = parse_statement(&sql)?
@@ -159,7 +190,8 @@ impl ChoiceInputs<'_> {
             profile.max_new_index_count =
                 max_count.saturating_sub(declared_count + SPARE_VIEW_COUNT);
         }
-        let observed = self.observe_queries(&current.views, &segments, queries);
+        let (observed, read_vectors) = self.observe_queries(&current.views, &segments, queries);
+        let included_columns = list_included_columns(schema, &read_vectors);
         let (traffic, query_count) = (Traffic::from_log(&observed), report.planned_count as f64);
         let estimate_mean =
             |x: &TableProfile| estimate_scanned_rows(x, &traffic).iter().sum::<f64>() / query_count;
@@ -191,7 +223,7 @@ impl ChoiceInputs<'_> {
             });
         }
         for key_columns in &change.added_indexes {
-            let (name, operation) = self.define_index(key_columns)?;
+            let (name, operation) = self.define_index(key_columns, &included_columns)?;
             report.added_indexes.push(name);
             operations.push(operation);
         }
@@ -202,5 +234,29 @@ impl ChoiceInputs<'_> {
         });
         operations.retain(|_| !change.is_empty());
         Ok(operations)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyhouse_schema::{Column, DataType, Role};
+
+    use super::*;
+
+    #[test]
+    fn indexes_omit_only_what_no_query_reads() {
+        let columns = vec![
+            Column::new("id", DataType::BigInt, Role::Identifier),
+            Column::new("port", DataType::Integer, Role::Dimension),
+            Column::new("dwell", DataType::Integer, Role::Measure),
+            Column::new("arrived_at", DataType::Timestamp, Role::Time),
+        ];
+        let schema = TableSchema::new(columns).unwrap();
+        let layout = Layout::new(&schema);
+        let [id, port, dwell, time] = [0, 1, 2, 3].map(|x| layout.columns()[x].list_vectors());
+        for (further, expected) in [(time, vec![1, 2, 3]), (id, vec![])] {
+            let vectors = BTreeSet::from_iter([&port[..], &dwell, &further].concat());
+            assert_eq!(list_included_columns(&schema, &vectors), expected);
+        }
     }
 }
