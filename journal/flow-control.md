@@ -31,6 +31,8 @@ The request overlaps the encoding of the rows. Credit in advance would hide its 
 
 The simulated replicas pay as much for a block as its sequencer, and real ones under half.
 
+Seven real nodes got 200,000 rows/s for 6 s on a machine at a load average of 350. They used at least five lanes, no candidate complained, and the checker found every row once. Writes took up to 12.5 s, which says nothing about idle cores. No run on many machines has tested this.
+
 Stream batches now have at most four pages, not eight, and those of one write are encoded in parallel. That was not timed by itself.
 
 ## Feeds
