@@ -55,6 +55,7 @@ Each row after the second restores one rule. There are three seeds, and no query
 | A job is repeated when it is late, not by its progress | 0.30; 0.77 | 2.5, 3.0, 2.7 | 10% | 60 |
 | No repetition on spare cores | 0.30; 0.83 | 2.6, 3.1, 2.7 | 2% | 60 |
 | A forgery penalizes one node, and probes wait for dead nodes | 0.32; 0.96 | 3.0, 3.1, 2.9 | 16% | 60 |
+| Replies name no faulty coordinators | 0.31; 0.85 | 2.4, 2.8, 2.3 | 8% | 60 |
 | Pieces of `sqrt(0.015 T)` seconds, whatever their holders | 0.30; 0.77 | 2.4, 2.7, 2.2 | 8% | 120 |
 
 The new cut costs 0.1 s here, but halves the bytes and the client's verification. The first row lacks the earlier doubling of
@@ -94,9 +95,11 @@ reply. Those now run on several threads from 8 pieces on. Their MSMs still use o
 ## Overload
 
 - With 5,000 buyers, `bench` seemed not to exit. Each client kept an idle thread, and dropping a client's caches walks the list of all threads
-  many times: about 0.5 s for each client at 4,900 threads. Clients now share their idle threads.
+  many times: about 0.5 s for each client at 4,900 threads. Clients now share their idle threads. The same run has 97 threads and
+  3.9 GB in place of 12, and exits 5 s after its last payment.
 - A distinct count that nearly filled its coordinator's memory for partial results looked like an overload, and was retried until its
-  timeout. It is now refused with its cause, and early if the first pieces predict 1.5 times the limit.
+  timeout. It is now refused with its cause, and early if the first pieces predict 1.5 times the limit. For 33 million values on four
+  nodes of 1 GiB, on an overloaded machine, that took 15 s. The earlier build reported an overload after 20 s.
 - In simulation, ten nodes that are offered ten times their load of 102 queries a second answer 144, and refuse the rest within 22 ms at p99.
   The first seconds of an overload still count as a burst, whose answers are late.
 - Without automatic views, K is overloaded. Letting a costly query wait as long as its CPU time lowered the refusals from 4.5 and 4.2% to 3.6 and 3.3%, and

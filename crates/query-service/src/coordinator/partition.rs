@@ -209,6 +209,20 @@ pub(crate) mod tests {
         (0..80).map(build_segment).collect()
     }
 
+    /// Returns 60 runs of `segment_count` segments, each on the next 8 of 300 nodes.
+    fn build_runs(segment_count: u64, row_count: u64) -> Vec<PieceUnits> {
+        let build_segment = |index: u64| {
+            let id = UnitId {
+                lane: LaneId::Bulk(index as u16),
+                first_row: 0,
+                level: Level::Segment,
+            };
+            let holders = (0..8).map(|x| (index / segment_count * 8 + x) % 300);
+            build_part(id, row_count, &Vec::from_iter(holders))
+        };
+        (0..60 * segment_count).map(build_segment).collect()
+    }
+
     fn assert_exact_cover(pieces: &[PieceUnits]) {
         let ids = Vec::from_iter(pieces.iter().flat_map(|piece| piece.get_id().units));
         assert_eq!((ids.len(), BTreeSet::from_iter(&ids).len()), (80, 80));
@@ -238,20 +252,7 @@ pub(crate) mod tests {
 
     #[test]
     fn runs_with_common_holders_share_a_piece_of_twice_their_rows() {
-        // 60 runs of 8 segments, each on the next 8 of 300 nodes.
-        let build_segment = |index: u64| {
-            let id = UnitId {
-                lane: LaneId::Bulk(index as u16),
-                first_row: 0,
-                level: Level::Segment,
-            };
-            build_part(
-                id,
-                1,
-                &Vec::from_iter((0..8).map(|x| (index / 8 * 8 + x) % 300)),
-            )
-        };
-        let parts = Vec::from_iter((0..480).map(build_segment));
+        let parts = build_runs(8, 1);
         let count_pieces =
             |max_row_count| partition_units(parts.clone(), max_row_count, Some).len();
         assert_eq!([8, 16].map(count_pieces), [60, 37]);
@@ -259,17 +260,7 @@ pub(crate) mod tests {
 
     #[test]
     fn pieces_grow_while_that_saves_more_serial_time_than_it_adds() {
-        // 60 runs of 2 units of 1,024 rows, each on the next 8 of 300 nodes.
-        let build_unit = |index: u64| {
-            let id = UnitId {
-                lane: LaneId::Bulk(index as u16),
-                first_row: 0,
-                level: Level::Segment,
-            };
-            let holders = (0..8).map(|x| (index / 2 * 8 + x) % 300);
-            build_part(id, 1_024, &Vec::from_iter(holders))
-        };
-        let parts = Vec::from_iter((0..120).map(build_unit));
+        let parts = build_runs(2, 1_024);
         for (unit_seconds, merge_seconds, thread_count, fitting_row_count, expected) in [
             (3.0, 0.0, 900, u64::MAX, 1_024),
             (0.8, 0.0, 900, u64::MAX, 2_048),
