@@ -24,6 +24,15 @@ fn build_operation(fixture: &Fixture, signer_count: usize, byte: u8) -> Operatio
     }
 }
 
+/// Checks that the state loads, and that it has counted the bytes of its only view, `totals`.
+fn check_replaced_view(fixture: &mut Fixture) {
+    reload_snapshot(&fixture.chain.state);
+    let (table, name) = (fixture.table, "totals".into());
+    (fixture.execute_as_owner(Operation::DropView { table, name })).unwrap();
+    let usage = fixture.chain.state.get_table_usage(table).unwrap();
+    assert_eq!(usage.metadata_bytes, 0);
+}
+
 #[test]
 fn a_grant_with_noise_needs_a_key_from_the_owner_and_a_quorum_which_never_changes() {
     let mut fixture = Fixture::from_config(build_genesis_config(20, 1));
@@ -136,11 +145,7 @@ fn the_upgrade_to_row_keys_replaces_the_views_with_the_inputs_of_noise() {
 
     fixture.chain.commit_records(&[]);
     assert_eq!(list_views(&fixture), [(2, Some(NoiseSeed::RowKeys))]);
-    reload_snapshot(&fixture.chain.state);
-    let name = "totals".into();
-    (fixture.execute_as_owner(Operation::DropView { table, name })).unwrap();
-    let usage = fixture.chain.state.get_table_usage(table).unwrap();
-    assert_eq!(usage.metadata_bytes, 0);
+    check_replaced_view(&mut fixture);
 }
 
 #[test]
@@ -214,11 +219,7 @@ fn the_switch_to_row_noise_removes_the_key_and_replaces_the_views() {
     assert_eq!((view.id.0, view.definition.get_noise_seed()), (1, None));
     let mut aggregates = view.definition.plan.aggregates.iter();
     assert!(aggregates.any(|x| x.argument == Expr::Value(3)));
-    reload_snapshot(&fixture.chain.state);
-    let name = "totals".into();
-    (fixture.execute_as_owner(Operation::DropView { table, name })).unwrap();
-    let usage = fixture.chain.state.get_table_usage(table).unwrap();
-    assert_eq!(usage.metadata_bytes, 0);
+    check_replaced_view(&mut fixture);
 }
 
 #[test]
