@@ -7,6 +7,7 @@ Each file records one decision: the problem, the options with their measurements
 - [Scans for ad hoc queries](ad-hoc-scans.md)
 - [The points and batches of a wide answer](answer-points.md)
 - [Automatic views](automatic-views.md)
+- [Cuboids for partitions](cuboids.md)
 - [The choice of cuboids](cuboid-selection.md)
 - [Background costs with many nodes and many segments](background-costs.md)
 - [The baseline](baseline.md)

@@ -65,12 +65,15 @@ pub(crate) struct NodeSpec {
     pub address: String,
 }
 
-/// [`Parameters`] itself gives an omitted `run_length` its value in the genesis files of formats 1 to 3.
+/// [`Parameters`] itself gives some omitted fields the values that they had in earlier genesis files.
 fn deserialize_parameters<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Parameters, D::Error> {
     let mut parameters = toml::Table::deserialize(deserializer)?;
-    (parameters.entry("run_length")).or_insert(Parameters::default().run_length.into());
+    let defaults = toml::Table::try_from(Parameters::default()).map_err(de::Error::custom)?;
+    for (name, value) in defaults {
+        parameters.entry(name).or_insert(value);
+    }
     parameters.try_into().map_err(de::Error::custom)
 }
 

@@ -20,8 +20,8 @@ pub const MAX_RUN_SEGMENTS: u32 = 64;
 
 /// A partition has this many segments, or is this many partitions.
 pub const PARTITION_FANOUT: u32 = 4;
-/// Rows are soon in a larger partition than these, which therefore get only the smaller cuboids.
-const MAX_SMALL_PARTITION_SEGMENTS: u32 = 16;
+/// An automatic view without a day key has partitions of this size, however small its table.
+const MIN_UNDATED_PARTITION_SEGMENTS: u32 = 16;
 /// The cells of a cuboid over one run are at most the rows of this many segments.
 const MAX_SOURCE_CELL_SEGMENTS: usize = 4;
 
@@ -147,7 +147,7 @@ impl SegmentInterval {
     pub fn list_partitions(segment_count: u32, has_day_key: bool) -> impl Iterator<Item = Self> {
         let max_count = match has_day_key {
             true => segment_count,
-            false => MAX_SMALL_PARTITION_SEGMENTS.max(segment_count / PARTITION_FANOUT),
+            false => MIN_UNDATED_PARTITION_SEGMENTS.max(segment_count / PARTITION_FANOUT),
         };
         let find_next = move |start: u32| {
             let limit = (segment_count - start).min(max_count.min(MAX_GENERATION_SEGMENTS));
@@ -171,11 +171,8 @@ impl SegmentInterval {
     /// An automatic view has no generation of this partition if one of its runs has more cells.
     pub fn count_max_source_cells(self, geometry: Geometry) -> usize {
         let (count, segment_rows) = (self.count_segments(), geometry.row_capacity(Level::Segment));
-        let divisor = if count > MAX_SMALL_PARTITION_SEGMENTS {
-            8
-        } else {
-            16
-        };
+        // Rows soon leave the smallest partitions, and have indexes of their own until then.
+        let divisor = if count > PARTITION_FANOUT { 8 } else { 16 };
         (count as usize * segment_rows / divisor).min(MAX_SOURCE_CELL_SEGMENTS * segment_rows)
     }
 }

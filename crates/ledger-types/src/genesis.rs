@@ -65,6 +65,11 @@ fn get_omitted_run_length() -> u32 {
     8
 }
 
+/// A genesis file without the field keeps the meaning that it had in formats 1 to 5.
+fn get_omitted_rows_per_credit() -> u64 {
+    25_000_000
+}
+
 /// The time limits, quotas and payment terms of a network.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -84,6 +89,7 @@ pub struct Parameters {
     /// The credits that `CreateTable` locks until the table is dropped.
     pub table_deposit: u64,
     /// A table's row quota is its deposit times this number.
+    #[serde(default = "get_omitted_rows_per_credit")]
     pub rows_per_deposit_credit: u64,
     /// The encoded size of a table's grants, views and dictionaries is at most its deposit times this.
     pub metadata_bytes_per_deposit_credit: u64,
@@ -176,7 +182,7 @@ impl Default for Parameters {
             stream_lane_count: 16,
             bulk_lane_count: 4_096,
             table_deposit: 1_000,
-            rows_per_deposit_credit: 25_000_000,
+            rows_per_deposit_credit: 50_000_000,
             metadata_bytes_per_deposit_credit: 128 << 10,
             max_tables_per_namespace: 1_000,
             max_grants_per_table: 10_000,

@@ -2,7 +2,6 @@
 
 use std::{
     cell::LazyCell,
-    collections::BTreeSet,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -15,12 +14,11 @@ use parking_lot::Mutex;
 use tallyhouse_circuit::Rollup;
 use tallyhouse_ledger::{IndexPolicy, State};
 use tallyhouse_ledger_types::{StateReader, Table, TableId, Unit, ViewAttestation, ViewId};
-use tallyhouse_plan::Expr;
 use tallyhouse_primitives::Digest;
-use tallyhouse_schema::{ColumnIndex, Encoding, Layout, TableSchema, VectorIndex};
+use tallyhouse_schema::{Encoding, Layout, TableSchema, VectorIndex};
 use tallyhouse_views::{ViewLayout, is_comparable_number};
 
-use crate::PartTree;
+use crate::{PartTree, cuboid_candidates::RollupColumns};
 
 const MIN_QUERIES_FOR_UNUSED_INDEX: u64 = 1_024;
 const MAX_CACHED_VIEWS: u64 = 16_384;
@@ -60,29 +58,10 @@ pub struct PreparedView {
     pub is_merged: bool,
     /// Whether it has a date or timestamp as a key, or the table has none.
     pub(crate) serves_all_windows: bool,
-    /// The columns that the keys of its rollup read.
-    pub(crate) key_columns: BTreeSet<ColumnIndex>,
-    /// Those, and the columns of its sums and extremes.
-    pub(crate) stored_columns: BTreeSet<ColumnIndex>,
+    pub(crate) columns: RollupColumns,
     demand: Mutex<Demand>,
     table_query_count: AtomicU64,
     sample: Mutex<Option<Arc<Unit>>>,
-}
-
-/// Returns the columns that the keys of `rollup` read, and all that it reads.
-fn list_rollup_columns(
-    table: &Layout,
-    rollup: &Rollup,
-) -> (BTreeSet<ColumnIndex>, BTreeSet<ColumnIndex>) {
-    let is_key = |vector: &VectorIndex| rollup.key_vectors.contains(vector);
-    let columns = (0..).zip(table.columns());
-    let keys = columns.filter(|(_, column)| column.list_vectors().iter().any(is_key));
-    let buckets = rollup.computed.buckets.iter().flat_map(Expr::list_columns);
-    let keys = BTreeSet::from_iter(keys.map(|(index, _)| index).chain(buckets));
-    let summed = rollup.summands.iter().flat_map(Expr::list_columns);
-    let extremes = rollup.computed.extremes.iter().map(|(_, column)| *column);
-    let stored = keys.iter().copied().chain(summed).chain(extremes).collect();
-    (keys, stored)
 }
 
 impl PreparedView {
@@ -102,15 +81,14 @@ impl PreparedView {
             .columns()
             .iter()
             .filter(|x| matches!(x.encoding, Encoding::Text(vector) if vectors.contains(&vector)));
-        let (key_columns, stored_columns) = (layout.get_rollup())
-            .map_or_else(Default::default, |x| list_rollup_columns(&table_layout, x));
+        let columns = (layout.get_rollup())
+            .map_or_else(Default::default, |x| RollupColumns::new(&table_layout, x));
         let times = (schema.iter_columns()).filter(|(_, x)| x.data_type.ticks_per_day().is_some());
         let is_key = |column| layout.get_keys().iter().any(|key| key.column == column);
         Self {
             id,
             serves_all_windows: times.map(|(column, _)| is_key(column)).max() != Some(false),
-            key_columns,
-            stored_columns,
+            columns,
             layout_digest: layout.compute_digest(),
             row_weight: vectors.len() + (TEXT_WEIGHT - 1) * texts.count(),
             vectors,

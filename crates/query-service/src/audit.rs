@@ -84,11 +84,7 @@ impl QueryService {
             Arc::new(self.build_audit_task(self.admit_audit(request).await?, &request.message)?);
         self.delay_if_slow().await;
         let ViewAuditRequest {
-            table,
-            view,
-            nonce,
-            generation,
-            ..
+            table, view, nonce, ..
         } = request.message;
         let ticket = Ticket::new(request.signer, table, u128::from_le_bytes(nonce) as u32);
         ticket.set_shape(("audit", table, view));
@@ -101,14 +97,9 @@ impl QueryService {
         };
         let (further_count, storage, cost) =
             (scheduler.run_task(&ticket, TaskKind::Plan, planning_cost, estimate)).await??;
-        let shards = (self.materializer.fetch_audited_shards(
-            &task.state,
-            table,
-            &task.view,
-            &task.unit,
-            generation,
-        ))
-        .await?;
+        let shards = (self.materializer)
+            .fetch_audited_shards(&task.state, &task.view, &task.unit, request)
+            .await?;
         let prove = move || storage.run_scope(|| run(&proved, further_count, &shards));
         let output = (scheduler.run_task(&ticket, TaskKind::Piece, cost, prove)).await??;
         // Proving can outlast a revocation.

@@ -61,6 +61,8 @@ pub enum Misbehavior {
     KeepReplacedGenerations,
     /// Views: does so too, and changes the shards of such generations in audits.
     ForgeReplacedGenerations,
+    /// Views: changes the sums of automatic views while it groups rows, and then acts honestly.
+    ForgeCells,
 }
 
 impl FromStr for Misbehavior {

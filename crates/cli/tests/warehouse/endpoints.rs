@@ -40,7 +40,7 @@ const SECRET_ID: i64 = 7_777_777_777_123;
 const SECRET_DWELL: i64 = 1_987_654_321;
 const SECRET_NOTES: [&str; 2] = ["short secret", "longer than thirty bytes"];
 
-const NODE_METHODS: [&str; 21] = [
+const NODE_METHODS: [&str; 23] = [
     ProvePiece::METHOD,
     ReadTexts::METHOD,
     FetchObject::METHOD,
@@ -62,6 +62,8 @@ const NODE_METHODS: [&str; 21] = [
     "/tallyhouse.v1.Views/ReportTraffic",
     "/tallyhouse.v1.Views/SignViewSelection",
     SummarizeValues::METHOD,
+    "/tallyhouse.v1.Views/GetCellsDigest",
+    "/tallyhouse.v1.Views/ReadCells",
 ];
 
 /// Returns the piece of one of the smallest units of `table`, which every stream candidate holds.
@@ -178,6 +180,8 @@ async fn worker_and_repair_calls_are_denied_to_all_but_the_assigned_nodes() {
         assert_denied(user, node, &EmptyCall::<18>).await;
         assert_denied(user, node, &EmptyCall::<19>).await;
         assert_denied(user, node, &EmptyCall::<20>).await;
+        assert_denied(user, node, &EmptyCall::<21>).await;
+        assert_denied(user, node, &EmptyCall::<22>).await;
         assert_denied(user, node, &GetWorkerLoad(Vec::new())).await;
         if node.index == 0 {
             assert_denied(user, node, &EmptyCall::<6>).await;

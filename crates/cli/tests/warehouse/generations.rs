@@ -270,6 +270,11 @@ async fn an_audit_covers_the_generations_that_a_larger_one_replaces() {
         fixture.append_rows(end - 8 * SEGMENT_ROWS..end).await;
         fixture.wait_for_generations(&[segment_count], &nodes).await;
     }
+    // The other nodes prove what one forges.
+    fixture.set_misbehavior(
+        &nodes[..1],
+        tallyhouse_rpc::Misbehavior::ForgeReplacedGenerations,
+    );
     let report = query_lines(&fixture.owner, "AUDIT VIEW by_port").await;
     assert!(report[0].ends_with(",16,16384,"), "{report:?}");
     fixture.set_misbehavior(

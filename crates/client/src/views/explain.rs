@@ -1,15 +1,20 @@
 //! The lines of `EXPLAIN` about the views that a plan, or each of its parts, can read.
 
+use std::cmp::Reverse;
+
 use tallyhouse_circuit::split::{Branch, PartId, Split, Thresholds};
 use tallyhouse_client_types::{ClientError, TableSnapshot};
 use tallyhouse_ledger_types::ManifestUnit;
-use tallyhouse_plan::Expr;
+use tallyhouse_plan::{Expr, ViewKind};
 use tallyhouse_rpc::messages::state::HeaderChoice;
 use tallyhouse_verifier::CompiledQuery;
 use tallyhouse_views::ViewLayout;
 
 use super::{MergedView, count_merged_segments, format_keys, list_page_counts};
 use crate::{Client, definition::get_kind_name};
+
+/// Dozens can answer a simple query.
+const MAX_LISTED_AUTOMATIC_VIEWS: usize = 3;
 
 /// The views of a table, each with its layout, and the units that a query reads.
 struct ViewCatalog<'a> {
@@ -125,7 +130,19 @@ impl ViewCatalog<'_> {
     }
 
     fn describe_views(&self, query: &CompiledQuery) -> impl Iterator<Item = String> {
-        (self.views.iter()).filter_map(|(merged, layout)| self.describe_view(query, merged, layout))
+        let (mut automatic, declared): (Vec<_>, Vec<_>) = (self.views.iter())
+            .partition(|((view, _), _)| view.definition.kind == ViewKind::Automatic);
+        automatic.sort_by_key(|((_, generations), _)| {
+            let page_count: u64 = generations.iter().map(|x| u64::from(x.page_count)).sum();
+            (Reverse(count_merged_segments(generations)), page_count)
+        });
+        let describe =
+            |(merged, layout): &(&MergedView, _)| self.describe_view(query, merged, layout);
+        let automatic = automatic
+            .into_iter()
+            .filter_map(describe)
+            .take(MAX_LISTED_AUTOMATIC_VIEWS);
+        declared.into_iter().filter_map(describe).chain(automatic)
     }
 
     /// Returns `None` if `query` cannot use the view.

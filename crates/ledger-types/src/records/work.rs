@@ -23,6 +23,7 @@ const FINGERPRINTS_PER_WORK_UNIT: usize = 8;
 const SEGMENTS_PER_WORK_UNIT: usize = 4;
 /// The generation of a run checks the replicas of each segment, and removes an attestation from it.
 const RUN_SEGMENT_WORK: usize = 64;
+const VIEW_LIST_WORK: usize = 512;
 
 impl Operation {
     pub fn count_values(&self) -> usize {
@@ -88,9 +89,12 @@ impl Record {
             Self::GenerationChange(certificate) => match &certificate.message.action {
                 GenerationAction::Add(generation) => {
                     let segment_count = generation.id.segments.count_segments();
-                    OPERATION_WORK
-                        + segment_count as usize / SEGMENTS_PER_WORK_UNIT
-                        + segment_count.min(MAX_RUN_SEGMENTS) as usize * RUN_SEGMENT_WORK
+                    // Any larger one is no run, and only lists the table's views.
+                    let run_work = match segment_count <= MAX_RUN_SEGMENTS {
+                        true => segment_count as usize * RUN_SEGMENT_WORK,
+                        false => VIEW_LIST_WORK,
+                    };
+                    OPERATION_WORK + segment_count as usize / SEGMENTS_PER_WORK_UNIT + run_work
                 }
                 GenerationAction::Remove(_) => OPERATION_WORK,
             },

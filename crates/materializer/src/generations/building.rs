@@ -316,6 +316,7 @@ impl Materializer {
         let (merge_id, file) = (merge.generation.merge_id, MergeFile::Commitments(index));
         let request = ReadMergeFile {
             table: merge.table,
+            audit: None,
             view: merge.view.id,
             merge_id,
             file,
@@ -325,7 +326,7 @@ impl Materializer {
             (self.generations.inventory).list_nodes(merge_id, |x| x.signed_shards.contains(&index));
         let page_count = self.context.genesis.geometry().fanout().pow(2);
         let max_bytes = MAX_CLAIM_BYTES_PER_PAGE * page_count * merge.view.vectors.len();
-        let download = |node| self.download_file(node, request, max_bytes);
+        let download = |node| self.download_file(node, request.clone(), max_bytes);
         codec::decode(&self.try_sources(merge, signers, download).await.ok()?).ok()
     }
 

@@ -255,6 +255,7 @@ impl ViewPass<'_> {
             table: self.get_table_id(),
             view: self.view.clone(),
             generation: generation.clone(),
+            audit: None,
         }
     }
 

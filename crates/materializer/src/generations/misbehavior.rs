@@ -1,11 +1,12 @@
 //! The Byzantine mode of a merge node. Without the Cargo feature `byzantine` it is never active, and no
 //! function changes anything.
 
+use tallyhouse_ledger_types::ViewId;
 use tallyhouse_primitives::IntVector;
 use tallyhouse_rpc::Misbehavior;
 
 use super::{OpenedPages, ShardSummary};
-use crate::Materializer;
+use crate::{CellLimit, Cells, Materializer};
 
 impl Materializer {
     fn is_forging(&self) -> bool {
@@ -28,12 +29,19 @@ impl Materializer {
         opened
     }
 
-    /// Changes the lowest bit of each cell's last sum. All forging nodes get the same cells.
-    pub(super) fn corrupt_cells(&self, mut vectors: Vec<IntVector>) -> Vec<IntVector> {
-        if let Some(sums) = vectors.last_mut().filter(|_| self.is_forging()) {
+    /// Changes the lowest bit of each cell's last sum, or claims that an odd `view` has too many cells. All forging
+    /// nodes get the same.
+    pub(super) fn corrupt_cells(&self, view: ViewId, cells: Cells) -> Cells {
+        let mut vectors = cells?;
+        if self.is_forging() && !view.0.is_multiple_of(2) {
+            return Err(CellLimit::Count(0));
+        }
+        let is_active =
+            self.is_forging() || self.context.misbehavior.is_active(Misbehavior::ForgeCells);
+        if let Some(sums) = vectors.last_mut().filter(|_| is_active) {
             *sums = IntVector::from_values(&Vec::from_iter(sums.as_slice().iter().map(|x| x ^ 1)));
         }
-        vectors
+        Ok(vectors)
     }
 
     pub(super) fn corrupt_chunk(&self, mut chunk: Vec<u8>) -> Vec<u8> {

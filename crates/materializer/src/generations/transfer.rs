@@ -6,12 +6,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::State;
 use tallyhouse_ledger_types::{Generation, StateReader, TableId, Unit, UnitId, ViewId};
-use tallyhouse_primitives::{Digest, NodeId};
-use tallyhouse_rpc::{Rpc, RpcError};
+use tallyhouse_primitives::{Digest, NodeId, Signed, codec::Extension};
+use tallyhouse_rpc::{Rpc, RpcError, messages::audit::ViewAuditRequest};
 
 use super::{
     Directory, OpenedPages,
     directory::{MergeFile, hash_file},
+    extremes::can_audit_extremes,
     run_on_pool,
 };
 use crate::{Materializer, PreparedView, ViewReader};
@@ -44,10 +45,13 @@ impl Rpc for OpenPages {
 }
 
 /// Returns a chunk of a file, which is shorter than the others if it is the last. Only the table's
-/// coordinators and the generation's possible signers call it.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// coordinators and the generation's possible signers call it, and the provers of an `audit`.
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct ReadMergeFile {
     pub table: TableId,
+    /// The request for which a replica of one segment needs the extremes of the whole generation.
+    #[serde(with = "Extension::<6>")]
+    pub audit: Option<Arc<Signed<ViewAuditRequest>>>,
     pub view: ViewId,
     pub merge_id: Digest,
     pub file: MergeFile,
@@ -72,6 +76,8 @@ pub(super) struct RecordedGeneration {
     pub table: TableId,
     pub view: Arc<PreparedView>,
     pub generation: Generation,
+    /// See [`ReadMergeFile::audit`].
+    pub audit: Option<Arc<Signed<ViewAuditRequest>>>,
 }
 
 pub(super) fn count_pages_per_call(view: &PreparedView) -> usize {
@@ -101,6 +107,7 @@ impl RecordedGeneration {
     pub fn build_request(&self, file: MergeFile) -> ReadMergeFile {
         ReadMergeFile {
             table: self.table,
+            audit: self.audit.clone(),
             view: self.view.id,
             merge_id: self.generation.merge_id,
             file,
@@ -169,6 +176,7 @@ impl Materializer {
     ) -> Result<Bytes, RpcError> {
         let ReadMergeFile {
             table,
+            audit,
             view,
             merge_id,
             file,
@@ -192,15 +200,11 @@ impl Materializer {
             allowed_nodes.extend(state.list_coordinators(table)?);
         }
         let found = (state.get_table(table)).and_then(|x| self.find_view(&state, &x, view));
-        // The audit of a segment needs the extremes of its whole generation.
-        if let Some(peer) = peer.filter(|peer| !allowed_nodes.contains(peer))
+        if let Some(audit) = audit
             && (found.as_ref()).is_some_and(|x| x.find_rollup_with_extremes().is_some())
+            && can_audit_extremes(&state, table, generation.id, &audit)
         {
-            let numbers = generation.id.segments.start..generation.id.segments.end;
-            let units = numbers.filter_map(|number| state.get_numbered_segment(table, number));
-            let segments = units.map(|x| x.id.get_segment(state.genesis().geometry(), table));
-            let mut replicas = segments.flat_map(|segment| state.list_assigned_nodes(segment));
-            allowed_nodes.extend(replicas.find(|node| *node == peer));
+            allowed_nodes.push(audit.message.node);
         }
         let view = authorize_peer(found, peer, &allowed_nodes, (table, view))?;
         let (files, file_id) = (self.files.clone(), file.compute_file_id(merge_id, &view));
@@ -290,7 +294,7 @@ impl Materializer {
         self: &Arc<Self>,
         recorded: RecordedGeneration,
     ) -> Result<(), RpcError> {
-        let request = recorded.build_request(MergeFile::Directory);
+        let request = &recorded.build_request(MergeFile::Directory);
         let install_file = |bytes: Option<Vec<u8>>| {
             let (
                 service,
@@ -319,7 +323,7 @@ impl Materializer {
         peers
             .try_nodes(holders, |node| async move {
                 let bytes = self
-                    .download_file(node, request, MAX_DIRECTORY_BYTES)
+                    .download_file(node, request.clone(), MAX_DIRECTORY_BYTES)
                     .await?;
                 (install_file(Some(bytes)).await?)
                     .ok_or_else(|| self.reject_forgery(node, "directory"))
@@ -384,7 +388,7 @@ impl Materializer {
     ) -> Result<(), RpcError> {
         let (shard, request) = (
             &directory.shards[index as usize],
-            recorded.build_request(MergeFile::Shard(index)),
+            &recorded.build_request(MergeFile::Shard(index)),
         );
         let (file_id, file_digest) = (
             request
@@ -402,7 +406,8 @@ impl Materializer {
             .try_nodes(nodes, |node| async move {
                 let (service, bytes) = (
                     self.clone(),
-                    self.download_file(node, request, shard.byte_count).await?,
+                    self.download_file(node, request.clone(), shard.byte_count)
+                        .await?,
                 );
                 run_on_pool(&self.generations.transfer_threads, move || {
                     match hash_file(&bytes) == file_digest {

@@ -8,7 +8,7 @@ use tallyhouse_primitives::{Digest, NodeId, Signable, Signed, codec::Extension};
 use crate::Rpc;
 
 /// It expires with the header at `height`, and `node` accepts its `nonce` once.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct ViewAuditRequest {
     pub node: NodeId,
     pub nonce: [u8; 16],

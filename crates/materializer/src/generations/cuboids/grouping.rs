@@ -26,6 +26,10 @@ use crate::{
 /// many cells for are never read.
 const CELL_LIFETIME: Duration = Duration::from_secs(600);
 
+/// An owner can define any cuboids. A table gets no further generation once its cuboids have this many times its
+/// own values, and a source no further cells once theirs have this many bytes for each of its values.
+pub(super) const MAX_SIZE_FACTOR: u64 = 4;
+
 /// The partial cells of one cuboid over the segments of one source.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(in crate::generations) struct CellsId {
@@ -70,12 +74,16 @@ struct CellsEntry {
     request_time: Option<Instant>,
     /// That of the outline, once this process has written the files.
     digest: Option<Digest>,
+    /// That of the file of pages. It counts only with a `digest`.
+    byte_count: u64,
 }
 
 /// One pass over the rows of a source.
 pub(in crate::generations) struct GroupingJob {
     /// The content of each segment, by number.
     pub segments: Vec<Digest>,
+    /// See [`HeldCells::count_bytes`].
+    pub max_stored_bytes: u64,
     /// They have one table and one source.
     pub cuboids: Vec<(CellsId, Arc<PreparedView>)>,
 }
@@ -98,11 +106,21 @@ impl HeldCells {
         let entry = entries.entry(id).or_insert_with(|| CellsEntry {
             request_time: is_holder.then(Instant::now),
             digest: None,
+            byte_count: 0,
         });
         let is_needed = (entry.request_time).is_some_and(|time| time.elapsed() < CELL_LIFETIME);
         let has_files = || (id.compute_file_ids().into_iter()).all(|x| files.mark_needed(x));
         entry.digest = entry.digest.filter(|_| is_needed && has_files());
         is_needed && entry.digest.is_none()
+    }
+
+    /// Returns the size of the cells of all cuboids over the source of `id`.
+    pub fn count_bytes(&self, id: CellsId) -> u64 {
+        let entries = self.0.lock();
+        let own = entries.iter().filter(|(other, entry)| {
+            (other.table, other.source) == (id.table, id.source) && entry.digest.is_some()
+        });
+        own.map(|(_, entry)| entry.byte_count).sum()
     }
 
     pub fn retain_cells(&self, is_visited: impl Fn(&CellsId) -> bool) {
@@ -159,11 +177,14 @@ impl Materializer {
             let units: Vec<_> = units.collect::<Result<_, _>>()?;
             let store_cells = |index: usize, cells: Cells| {
                 let (id, codec) = (job.cuboids[index].0, &codecs[index]);
+                if self.generations.held_cells.count_bytes(id) >= job.max_stored_bytes {
+                    return Ok(());
+                }
                 let file_ids = id.compute_file_ids();
                 let seeds = Vec::from_iter(units.iter().map(|x| x.derive_seed(file_ids[0])));
                 let secret = Digest::hash_value("tallyhouse/cells-secret/v6", &seeds);
-                let (outline, pages) = match cells {
-                    Ok(vectors) => codec.encode_cells(secret, self.corrupt_cells(vectors))?,
+                let (outline, pages) = match self.corrupt_cells(id.generation.view, cells) {
+                    Ok(vectors) => codec.encode_cells(secret, vectors)?,
                     // If this node has less memory than `f + 1` others, their cells are used.
                     Err(CellLimit::Count(_) | CellLimit::Memory(_)) => Default::default(),
                 };
@@ -171,7 +192,8 @@ impl Materializer {
                 self.files.write_bytes(file_ids[0], &outline)?;
                 self.files.write_bytes(file_ids[1], &pages)?;
                 if let Some(entry) = self.generations.held_cells.0.lock().get_mut(&id) {
-                    entry.digest = Some(hash_file(&outline));
+                    (entry.digest, entry.byte_count) =
+                        (Some(hash_file(&outline)), pages.len() as u64);
                 }
                 Ok::<_, StorageError>(())
             };

@@ -8,9 +8,12 @@ use std::{
 
 use tallyhouse_ledger::State;
 use tallyhouse_ledger_types::{GenerationId, MAX_RUN_SEGMENTS, SegmentInterval, TableId, ViewId};
-use tallyhouse_primitives::NodeId;
+use tallyhouse_primitives::{Level, NodeId};
 
-use super::{GroupingJob, grouping::CellsId};
+use super::{
+    GroupingJob,
+    grouping::{CellsId, MAX_SIZE_FACTOR},
+};
 use crate::{
     PreparedView,
     generations::{
@@ -24,7 +27,7 @@ use crate::{
 
 /// The sources of a partition are read from the state again after this time for each of its segments.
 const REFRESH_INTERVAL_PER_SEGMENT: Duration = Duration::from_millis(4);
-/// One pass over the rows fills this many cuboids. A node takes its sources in turn, so that teams can start
+/// One task groups a source for this many cuboids. A node takes its sources in turn, so that teams can start
 /// on the first cuboids meanwhile.
 const MAX_CUBOIDS_PER_JOB: usize = 256;
 
@@ -96,8 +99,13 @@ impl TablePass<'_> {
         let earlier_teams =
             (self.earlier.cuboids.teams.get(&table)).filter(|x| x.inputs == teams.inputs);
         let mut ungrouped = BTreeMap::<SegmentInterval, Vec<_>>::new();
+        let has_room = self.count_cuboid_values(&cuboids)
+            < MAX_SIZE_FACTOR * self.count_table_values(self.count_stored_segments());
         for view in cuboids.iter() {
-            let partitions = self.list_missing_partitions(view, duties);
+            let partitions = match has_room {
+                true => self.list_missing_partitions(view, duties),
+                false => Vec::new(),
+            };
             for (segments, partition) in partitions
                 .iter()
                 .map(|(all, index)| (all[*index].segments, &all[*index]))
@@ -165,6 +173,24 @@ impl TablePass<'_> {
         for (source, cuboids) in ungrouped {
             self.schedule_grouping(source, cuboids, duties);
         }
+    }
+
+    fn count_stored_segments(&self) -> u32 {
+        let row_bits = self.state.genesis().geometry().row_bits(Level::Segment);
+        (self.table.head.count_stored_rows() >> row_bits) as u32
+    }
+
+    fn count_table_values(&self, segment_count: u32) -> u64 {
+        let segment_rows = self.state.genesis().geometry().row_capacity(Level::Segment) as u64;
+        u64::from(segment_count) * segment_rows * u64::from(self.table.head.vector_count)
+    }
+
+    fn count_cuboid_values(&self, cuboids: &[Arc<PreparedView>]) -> u64 {
+        let count_pages = |view: &Arc<PreparedView>| {
+            let generations = self.state.list_generations(self.table.id, view.id).iter();
+            generations.map(|x| u64::from(x.page_count)).sum::<u64>() * view.vectors.len() as u64
+        };
+        cuboids.iter().map(count_pages).sum::<u64>() << self.state.genesis().geometry().page_bits
     }
 
     /// Returns the partitions that `view` should have and lacks, each as an index into a shared list.
@@ -240,10 +266,25 @@ impl TablePass<'_> {
         let geometry = state.genesis().geometry();
         (duties.pinned_segments).extend(units.iter().map(|x| x.id.get_segment(geometry, table)));
         duties.backlog += cuboids.len();
-        if units.iter().all(|x| self.service.units.has_unit(x.content)) {
+        let max_stored_bytes = MAX_SIZE_FACTOR * self.count_table_values(source.count_segments());
+        if units.iter().all(|x| self.service.units.has_unit(x.content))
+            && self
+                .service
+                .generations
+                .held_cells
+                .count_bytes(cuboids[0].0)
+                < max_stored_bytes
+        {
             cuboids.truncate(MAX_CUBOIDS_PER_JOB);
             let segments = units.iter().map(|unit| unit.content).collect();
-            (duties.tasks).push(Task::GroupSource(GroupingJob { segments, cuboids }.into()));
+            (duties.tasks).push(Task::GroupSource(
+                GroupingJob {
+                    segments,
+                    max_stored_bytes,
+                    cuboids,
+                }
+                .into(),
+            ));
         }
     }
 }
