@@ -63,7 +63,17 @@ fn list_run_segments<'a>(
     generations: impl IntoIterator<Item = &'a Generation>,
 ) -> SegmentSet {
     let runs = (generations.into_iter()).filter(|_| view.definition.is_derived_by_run());
-    SegmentSet::from_disjoint(runs.map(|x| x.id.segments)).unwrap_or_default()
+    let mut intervals = Vec::from_iter(runs.map(|x| x.id.segments));
+    intervals.sort_unstable();
+    // A generation of format 4 or 5 can overlap a partition in part.
+    intervals.dedup_by(|next, last| {
+        let overlaps = last.overlaps(*next);
+        if overlaps {
+            *last = last.compute_hull(*next);
+        }
+        overlaps
+    });
+    SegmentSet::from_disjoint(intervals).expect("the intervals ascend and are disjoint")
 }
 
 /// Returns the page count of a view for each of `units` that has an attestation of it, or whose run has.

@@ -82,6 +82,8 @@ pub struct Failover {
     /// The end of the penalty of each cluster in which a node has forged a reply.
     forging_clusters: Mutex<HashMap<ClusterId, Instant>>,
     probe_pool: Option<Pool>,
+    /// Runs the probes that a thread outside a runtime starts.
+    probe_runtime: Option<tokio::runtime::Handle>,
     hedge_budget: HedgeBudget,
     penalty_added: Notify,
     max_download_time: Duration,
@@ -117,6 +119,7 @@ impl Failover {
             peers: Mutex::default(),
             forging_clusters: Mutex::default(),
             probe_pool: None,
+            probe_runtime: None,
             max_download_time: downloads::MAX_DURATION,
             hedge_budget: HedgeBudget::new(),
             penalty_added: Notify::new(),
@@ -127,6 +130,7 @@ impl Failover {
     pub fn with_probes(self, pool: Pool) -> Self {
         Self {
             probe_pool: Some(pool),
+            probe_runtime: tokio::runtime::Handle::try_current().ok(),
             ..self
         }
     }
@@ -209,10 +213,13 @@ impl Failover {
     /// Probes `node`, unless another call has done so after `time`.
     fn send_probe(&self, pool: &Pool, node: NodeId, time: Instant) {
         self.access_peer(node, |peer| {
-            if peer.probed_at <= Some(time) {
+            let current = tokio::runtime::Handle::try_current().ok();
+            if peer.probed_at <= Some(time)
+                && let Some(runtime) = current.as_ref().or(self.probe_runtime.as_ref())
+            {
                 peer.probed_at = Some(Instant::now());
                 let pool = pool.clone();
-                tokio::spawn(async move { pool.call(node, &GetStatus, LOSS_TIMEOUT).await });
+                runtime.spawn(async move { pool.call(node, &GetStatus, LOSS_TIMEOUT).await });
             }
         });
     }

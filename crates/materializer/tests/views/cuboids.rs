@@ -144,7 +144,7 @@ fn the_shards_have_each_cell_of_all_rows_once_and_follow_the_sort_keys() {
 }
 
 #[test]
-fn changed_moved_and_missing_pages_are_rejected_and_an_oversized_source_has_no_plan() {
+fn wrong_pages_and_unsorted_cells_are_rejected_and_an_oversized_source_has_no_plan() {
     let fixture = Fixture::with_sources();
     let view = fixture.prepare_cuboid(vec![Expr::Value(PORT), Expr::Value(FIRM), get_day()]);
     let (outline, file) = fixture.encode_source(&view, 0..6);
@@ -155,5 +155,17 @@ fn changed_moved_and_missing_pages_are_rejected_and_an_oversized_source_has_no_p
     for bytes in [&changed, &[second, first].concat(), first, &file] {
         assert!(!outline.check_pages(&(0..2), bytes));
     }
+    // No sort key reads the bucket, so only the grouping can order the cells by it.
+    let bucket = Expr::Value(DWELL).apply_step(StepFunction::at_least(I256::new(40)));
+    let by_bucket = fixture.prepare_cuboid(vec![bucket]);
+    let cells = fixture.group_segments(&by_bucket, 0..1).into_iter();
+    let swapped = cells
+        .map(|x| tallyhouse_storage::gather_rows(x, &[1, 0]))
+        .collect();
+    let error = fixture
+        .create_codec(&by_bucket)
+        .encode_cells(Digest::default(), swapped)
+        .err();
+    assert!(error.unwrap().to_string().contains("not sorted"));
     assert!(CellPlan::new(KEY.geometry(), &view, vec![outline, Arc::default()]).is_none());
 }

@@ -303,3 +303,21 @@ async fn a_long_call_runs_on_at_most_f_plus_one_clusters() {
         .unwrap();
     assert_eq!(*attempt_count.lock(), 2);
 }
+
+#[tokio::test]
+async fn a_thread_outside_the_runtime_can_start_a_probe() {
+    let pool = Pool::from_transport(std::sync::Arc::new(ResponsiveNodes));
+    let (failover, node) = (Failover::new(1).with_probes(pool), list_nodes()[0]);
+    let start = Instant::now();
+    let is_silent = || failover.is_silent_since(node, start);
+    assert!(std::thread::scope(|scope| scope
+        .spawn(is_silent)
+        .join()
+        .unwrap()));
+    let wait_for_response = async {
+        while is_silent() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    (tokio::time::timeout(Duration::from_secs(60), wait_for_response).await).unwrap();
+}

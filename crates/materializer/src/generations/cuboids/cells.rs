@@ -1,7 +1,7 @@
 //! The partial cells of one cuboid over one source, as pages and their outline. Every holder computes the
 //! same bytes. Both are as secret as rows.
 
-use std::ops::Range;
+use std::{cmp::Ordering, io, ops::Range};
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -110,14 +110,40 @@ impl<'a> CellCodec<'a> {
         self.rollup.key_vectors.len() + self.rollup.computed.buckets.len()
     }
 
+    fn compute_sort_keys(&self, vectors: &[IntSlice<'_>]) -> Result<Vec<Vec<i128>>, StorageError> {
+        let read_vector = |x: VectorIndex| Ok(vectors[self.view.find_position(x)].to_vector());
+        self.decoders
+            .iter()
+            .map(|x| x.compute_values(read_vector))
+            .collect()
+    }
+
+    /// Fails if the keys of the cells in `vectors` descend. Shards would then omit or repeat some, on all signers.
+    fn check_order(&self, vectors: &[IntSlice<'_>]) -> Result<(), StorageError> {
+        fn compare_neighbors<T: Ord>(orders: &mut [Ordering], values: &[T]) {
+            for (order, pair) in orders.iter_mut().zip(values.windows(2)) {
+                *order = order.then(pair[0].cmp(&pair[1]));
+            }
+        }
+        let mut orders = vec![Ordering::Equal; vectors[0].len() - 1];
+        for values in self.compute_sort_keys(vectors)? {
+            compare_neighbors(&mut orders, &values);
+        }
+        for key in &vectors[..self.count_key_vectors()] {
+            match_int_slice!(*key, values => compare_neighbors(&mut orders, values));
+        }
+        match orders.contains(&Ordering::Greater) {
+            true => Err(io::Error::other("the cells are not sorted by their keys").into()),
+            false => Ok(()),
+        }
+    }
+
     /// Returns a function from the index of one of the cells in `vectors` to its key.
     pub(super) fn bind_keys<'v>(
         &self,
         vectors: &[IntSlice<'v>],
     ) -> Result<impl Fn(usize) -> CellKey + use<'v>, StorageError> {
-        let read_vector = |x: VectorIndex| Ok(vectors[self.view.find_position(x)].to_vector());
-        let sort_keys = self.decoders.iter().map(|x| x.compute_values(read_vector));
-        let sort_keys: Vec<_> = sort_keys.collect::<Result<_, _>>()?;
+        let sort_keys = self.compute_sort_keys(vectors)?;
         let other_keys = vectors[..self.count_key_vectors()].to_vec();
         Ok(move |cell: usize| {
             let others = other_keys.iter().map(|x| x.get_padded(cell).as_i128());
@@ -159,7 +185,9 @@ impl<'a> CellCodec<'a> {
         };
         let page_rows = self.geometry.row_capacity(Level::Page);
         let encode_page = |start: usize| {
-            let page = slice_vectors(start..cell_count.min(start + page_rows));
+            let end = cell_count.min(start + page_rows);
+            self.check_order(&slice_vectors(start.saturating_sub(1)..end))?;
+            let page = slice_vectors(start..end);
             let packed = Vec::from_iter(page.iter().copied().map(PackedVector::with_least_bits));
             let bytes = codec::encode(&packed);
             let outline = PageOutline {
