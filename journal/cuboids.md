@@ -57,6 +57,15 @@ times the protocol, and not the cells. 150 cuboids gave each node twice the gene
 
 A block took at most 11 generations of 64 or more segments, which would have cost K over a minute. Only runs need that work, so larger ones now count an eighth.
 
+## A deadlock at a fifth of K
+
+Holders first grouped all cuboids in one task, and deleted cells 30 s after their last use. No cuboid was complete before the slowest holder, so all partial
+cells existed at once: 6 to 10.7 GB a node. A table's first runs have 8 segments, so some nodes had 3.6 times the bytes of their rows. The disks filled, no shard
+could be written, and nothing freed them.
+
+Holders now work in waves of 16 within a window of bytes and of free space, cuboids' shards precede those of indexes, and cells are deleted in the pass that sees their generation. The
+cost of the smaller batches, and the time that holders wait for a wave, were not measured.
+
 ## Rewrites and expiry
 
 Both remove the generations of their segments. The remainder is divided into the largest whole partitions, and new segments join new ones.

@@ -103,7 +103,7 @@ impl Task {
     fn get_max_concurrency(&self, is_grouping: bool) -> usize {
         match self {
             // All shards of many cuboids wait for that task, which shares the threads.
-            Self::BuildShard { .. } if is_grouping => 2,
+            Self::BuildShard { merge, .. } if is_grouping && !merge.view.is_automatic() => 2,
             // One downloads while the others compute. Their memory can limit them further.
             Self::BuildShard { .. } => rayon::current_num_threads() + 1,
             Self::GroupSource(_) => 1,
@@ -116,7 +116,8 @@ impl Task {
 
     /// The least task runs first. A large merge must not delay the small ones that follow the stream,
     /// the indexes of runs complete one at a time from those that queries read, and the other signers of a shard wait for its first
-    /// candidate. All holders group the cuboids in one order, and the plans that wait for them take turns.
+    /// candidate. All holders group the cuboids in one order, and the plans that wait for them take turns. The shards
+    /// of cuboids follow that order and precede those of indexes, since they free the disk for the next wave.
     fn get_priority(&self) -> (Option<impl Ord + use<>>, u32) {
         let (merge, rank) = match self {
             Self::BuildShard { merge, rank, .. } => (merge, rank),
@@ -128,10 +129,13 @@ impl Task {
             merge.generation.id,
             merge.view.layout.get_rollup().is_none(),
         );
-        let run = merge
-            .view
-            .is_derived_by_run
-            .then_some(Reverse((merge.view.get_demand(), id)));
+        let cuboid = if merge.view.is_automatic() {
+            id.view.0
+        } else {
+            u32::MAX
+        };
+        let run = (merge.view.is_derived_by_run)
+            .then_some((cuboid, Reverse((merge.view.get_demand(), id))));
         (
             Some((run, id.segments.count_segments(), is_index, *rank > 0)),
             0,
@@ -331,7 +335,8 @@ impl Compactor {
             .retain_directories(|x| is_known(&x.generation.merge_id) || files.has_file(x.file_id));
         (generations.directories.run_views.write())
             .retain(|id, view| files.has_file(MergeFile::Directory.compute_file_id(*id, view)));
-        (generations.held_cells).retain_cells(|id| duties.cuboids.visited_cells.contains(id));
+        (generations.held_cells)
+            .retain_cells(files, |id| duties.cuboids.visited_cells.contains(id));
         (self.service.units).set_pinned_segments(std::mem::take(&mut duties.pinned_segments));
         generations
             .pending_merges

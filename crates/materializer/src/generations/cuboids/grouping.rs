@@ -13,9 +13,12 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_ledger_types::{GenerationId, SegmentInterval, TableId};
 use tallyhouse_primitives::{Digest, Geometry, Level, NodeId, codec};
 use tallyhouse_rpc::{Rpc, RpcError};
-use tallyhouse_storage::StorageError;
+use tallyhouse_storage::{StorageError, check_free_space};
 
-use super::CellCodec;
+use super::{
+    CellCodec,
+    window::{CellWindow, MIN_HEADROOM_BYTES, WINDOW_DURATION},
+};
 use crate::{
     Materializer, PreparedView, ViewStore,
     generations::{directory::hash_file, run_on_pool, transfer::MAX_PAGES_BYTES},
@@ -76,6 +79,7 @@ struct CellsEntry {
     digest: Option<Digest>,
     /// That of the file of pages. It counts only with a `digest`.
     byte_count: u64,
+    write_time: Instant,
 }
 
 /// One pass over the rows of a source.
@@ -107,6 +111,7 @@ impl HeldCells {
             request_time: is_holder.then(Instant::now),
             digest: None,
             byte_count: 0,
+            write_time: Instant::now(),
         });
         let is_needed = (entry.request_time).is_some_and(|time| time.elapsed() < CELL_LIFETIME);
         let has_files = || (id.compute_file_ids().into_iter()).all(|x| files.mark_needed(x));
@@ -123,8 +128,27 @@ impl HeldCells {
         own.map(|(_, entry)| entry.byte_count).sum()
     }
 
-    pub fn retain_cells(&self, is_visited: impl Fn(&CellsId) -> bool) {
-        self.0.lock().retain(|id, _| is_visited(id));
+    pub(super) fn measure_window(&self, table: TableId) -> CellWindow {
+        let (entries, mut window) = (self.0.lock(), CellWindow::default());
+        for (id, entry) in entries.iter().filter(|(id, _)| id.table == table) {
+            if entry.digest.is_some()
+                && entry.byte_count > 0
+                && entry.write_time.elapsed() < WINDOW_DURATION
+            {
+                window.byte_count += entry.byte_count;
+                window.last_view = window.last_view.max(Some(id.generation.view));
+            }
+        }
+        window
+    }
+
+    /// Deletes the other cells at once, since the next wave waits for their space.
+    pub fn retain_cells(&self, files: &ViewStore, is_visited: impl Fn(&CellsId) -> bool) {
+        let removed = Vec::from_iter(self.0.lock().extract_if(|id, _| !is_visited(id)));
+        let file_ids = removed
+            .into_iter()
+            .flat_map(|(id, _)| id.compute_file_ids());
+        (file_ids.filter(|id| files.has_file(*id))).for_each(|id| files.remove_file(id));
     }
 
     fn record_request(&self, id: CellsId) -> Option<Digest> {
@@ -189,9 +213,14 @@ impl Materializer {
                     Err(CellLimit::Count(_) | CellLimit::Memory(_)) => Default::default(),
                 };
                 let outline = codec::encode(&outline);
+                check_free_space(
+                    self.files.ensure_directory(),
+                    pages.len() + MIN_HEADROOM_BYTES,
+                )?;
                 self.files.write_bytes(file_ids[0], &outline)?;
                 self.files.write_bytes(file_ids[1], &pages)?;
                 if let Some(entry) = self.generations.held_cells.0.lock().get_mut(&id) {
+                    entry.write_time = Instant::now();
                     (entry.digest, entry.byte_count) =
                         (Some(hash_file(&outline)), pages.len() as u64);
                 }

@@ -9,10 +9,12 @@ use std::{
 use tallyhouse_ledger::State;
 use tallyhouse_ledger_types::{GenerationId, MAX_RUN_SEGMENTS, SegmentInterval, TableId, ViewId};
 use tallyhouse_primitives::{Level, NodeId};
+use tallyhouse_storage::check_free_space;
 
 use super::{
     GroupingJob,
     grouping::{CellsId, MAX_SIZE_FACTOR},
+    window::{MIN_HEADROOM_BYTES, WAVE_HEADROOM_BYTES},
 };
 use crate::{
     PreparedView,
@@ -27,9 +29,6 @@ use crate::{
 
 /// The sources of a partition are read from the state again after this time for each of its segments.
 const REFRESH_INTERVAL_PER_SEGMENT: Duration = Duration::from_millis(4);
-/// One task groups a source for this many cuboids. A node takes its sources in turn, so that teams can start
-/// on the first cuboids meanwhile.
-const MAX_CUBOIDS_PER_JOB: usize = 256;
 
 /// The parts of a target that can have a generation, and when they were read from the state.
 type DividedTarget = (Arc<[Partition]>, Instant);
@@ -40,6 +39,7 @@ pub(in crate::generations) struct CuboidCaches {
     partitions: HashMap<(TableId, SegmentInterval), DividedTarget>,
     teams: HashMap<TableId, Teams>,
     pub visited_cells: HashSet<CellsId>,
+    is_disk_low: bool,
 }
 
 #[derive(Default)]
@@ -267,15 +267,25 @@ impl TablePass<'_> {
         (duties.pinned_segments).extend(units.iter().map(|x| x.id.get_segment(geometry, table)));
         duties.backlog += cuboids.len();
         let max_stored_bytes = MAX_SIZE_FACTOR * self.count_table_values(source.count_segments());
-        if units.iter().all(|x| self.service.units.has_unit(x.content))
-            && self
-                .service
-                .generations
-                .held_cells
-                .count_bytes(cuboids[0].0)
-                < max_stored_bytes
+        let (held_cells, directory) = (
+            &self.service.generations.held_cells,
+            self.service.files.ensure_directory(),
+        );
+        let wave_headroom = check_free_space(directory, WAVE_HEADROOM_BYTES);
+        if let Err(error) = &wave_headroom
+            && !std::mem::replace(&mut duties.cuboids.is_disk_low, true)
+            && !self.earlier.cuboids.is_disk_low
         {
-            cuboids.truncate(MAX_CUBOIDS_PER_JOB);
+            tracing::warn!(%table, %error, "a low disk delays automatic views");
+        }
+        let views = cuboids.iter().map(|(_, view)| view.id);
+        let count = (held_cells.measure_window(table)).count_admitted(views, wave_headroom.is_ok());
+        if count > 0
+            && units.iter().all(|x| self.service.units.has_unit(x.content))
+            && held_cells.count_bytes(cuboids[0].0) < max_stored_bytes
+            && check_free_space(directory, 2 * MIN_HEADROOM_BYTES).is_ok()
+        {
+            cuboids.truncate(count);
             let segments = units.iter().map(|unit| unit.content).collect();
             (duties.tasks).push(Task::GroupSource(
                 GroupingJob {
