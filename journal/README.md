@@ -9,6 +9,7 @@ Each file records one decision: the problem, the options with their measurements
 - [Automatic views](automatic-views.md)
 - [Cuboids for partitions](cuboids.md)
 - [The choice of cuboids](cuboid-selection.md)
+- [Review of cuboids and their choice](cuboids-review.md)
 - [Background costs with many nodes and many segments](background-costs.md)
 - [The baseline](baseline.md)
 - [The benchmark's oracle and driver](benchmark.md)
@@ -38,6 +39,7 @@ Each file records one decision: the problem, the options with their measurements
 - [Fault testing](fault-testing.md)
 - [Exactly-once feeds](feeds.md)
 - [Credits for stream lanes, and the replacement of sequencers](flow-control.md)
+- [Review of flow control](flow-control-review.md)
 - [Binding an input's fields to columns](field-binding.md)
 - [Files that were misread without an error](file-formats.md)
 - [Queries that read several views](filter-parts.md)
@@ -89,6 +91,7 @@ Each file records one decision: the problem, the options with their measurements
 - [Reserving the lanes of a load](reservations.md)
 - [Loading files without duplicates](resumable-loads.md)
 - [Loads are records in the ledger](load-records.md)
+- [Review of load records](load-records-review.md)
 - [Retention and finished loads](retention.md)
 - [Rewrites](rewrites.md)
 - [Review of compaction, and of the client's checks of forks](rewrites-review.md)
@@ -99,7 +102,9 @@ Each file records one decision: the problem, the options with their measurements
 - [Review of row noise](row-noise-review.md)
 - [Row noise: what writers store](row-noise.md)
 - [Row noise for existing tables](noise-migration.md)
+- [Review of row noise for existing tables](noise-migration-review.md)
 - [Wider types, new names and CHECK lists](wider-types.md)
+- [Review of wider types and new names](wider-types-review.md)
 - [Indexes over runs, and merges on all nodes](run-indexes.md)
 - [Releases 0.1.0 and 0.2.0 on 60 machines](scaling-of-early-releases.md)
 - [Scaling to 60 machines](scaling.md)
@@ -138,6 +143,9 @@ Each file records one decision: the problem, the options with their measurements
 - [A check of the fixes for wrong values, lost rows and wrong charges](wrong-value-review.md)
 - [Write fences](write-fences.md)
 - [Batches name their schema version and their deadline](batch-preconditions.md)
+- [Review of batch preconditions](batch-preconditions-review.md)
 - [Checkpoints and restoration](checkpoints.md)
+- [Review of checkpoints and restoration](checkpoints-review.md)
 - [The typical published query](typical-query.md)
+- [Review of the changes for faster queries](query-latency-review.md)
 - [The main job at setup H, with the default grants](row-noise-baseline.md)

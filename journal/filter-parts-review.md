@@ -56,4 +56,17 @@ The earlier cheating signers forged the rows of an honest definition. Signers al
   pack so wide a key, so the difference gives no alias.
 - **Replaced generations.** The audit now lists generations as the verifier does.
 
+## On networks
+
+A second independent tester (a model) sent random queries with `FILTER` and thresholds to seven clusters with a small geometry, as an owner and as buyers with exact and noisy grants. DuckDB had the same rows and their perturbed values, and each withheld value was checked against the minimum group size. Between rounds came inserts, loads, `UPDATE`, `VACUUM`, and `DELETE`s that included the extremes. Two clusters at a time were killed, paused, wiped, or lied in one of 14 ways.
+
+| Views | `f` | Queries | Divided | Wrong or failed |
+|---|---|---|---|---|
+| Declared views and indexes, two runs | 1 | Over 3,720 | Over 508 | 0 |
+| [Cuboids](cuboids-review.md), two runs | 1 | 2,076 | 555 | 0 |
+| Cuboids | 2 | 756 | 168 | 0 |
+| Both, with [wider types](wider-types-review.md) | 2 | 432 | 82 | 0 |
+
+Two divisions failed in runs with lying nodes, and their queries were still answered. The first runs were meant to have `f` = 2, but `localnet` chooses 1 for seven clusters.
+
 Not reviewed: the advisor's cost model, the prover's solver, and whether an honest divided answer always succeeds.

@@ -47,6 +47,14 @@ Expected failures that were not strict could never fail, so each replacement is 
 - `test_update_succeeds_while_other_tables_are_loaded` allowed 10 s, and then 300 s. The bug showed as 29 s, and the test restarted loads that had failed. It now fails if a load does, or if the update outlasts two loads of each table. It was not run against the bug.
 - The simulated overload shows that a query with pieces is never refused late. The cause that real nodes showed, a lack of time to plan and refuse, has no test.
 
+A second independent reviewer (a model) checked these again, and two more.
+
+- The first is as strict now. The second still has only the longer manual check on real nodes.
+- The audit tests lost their only control in which an audit of generations succeeds despite one forging holder. It is restored.
+- `test_a_query_with_too_many_groups_stops_no_node` had passed without reaching a coordinator since the default of `all_time_columns` changed: its query was denied. It now has that option, and fails on a denial.
+
+That reviewer also read `Expectations::check_views`, which closes the forgery through another key's view. Two narrow cases remain: the recipient of a transferred table can create views with its name as a prefix in the creator's namespace, and of two expected owners one can name a view like the other's table.
+
 ## Not tested
 
 The default geometry, tables of more than 7 partitions, membership changes during a pass, read replicas, joins, and a signer that forges outputs in a way that `--misbehave` lacks. No command shows an owner that a pass is stuck, or that an automatic one was abandoned, so a missed erasure deadline is silent.

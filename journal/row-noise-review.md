@@ -38,6 +38,17 @@ Each of 2,000 rows was alone in its port and day. Subtracting `WHERE port = 'A'`
 | 11 | Low | A denial named a dropped unlimited dimension, and advised `dimension_sets = '; d'` | Fixed and run |
 | 12 | Low | Large perturbed values determine a row's 64-bit seed. With a million isolated rows, 2^44 hashes find one, which makes a third of its random flags certain. So does an update that changes a random flag (read) | Open |
 
+## The default of `all_time_columns`
+
+A second independent reviewer (a model) tried to count rows by two dates under a default grant, which reveals a duration measure. A grant on a table that has both was denied as intended, but four sequences bypassed the default.
+
+| Sequence | Outcome |
+|---|---|
+| `GRANT`, and then `ADD COLUMN` of a second date | Fixed: such a change clears the option |
+| `GRANT` on two dates, and then `ADD COLUMN` of a measure | Fixed: such a change clears the option |
+| The second date is the unlimited dimension | **Open.** `GRANT` now warns |
+| `all_options = true`, and then `false` | Fixed |
+
 ## What held
 
 | Subject | How it was tried |

@@ -341,6 +341,7 @@ Each file records one bug: its effect, its cause, and its fix.
 - [Texts and counts that depend on a perturbed subquery were exact](perturbed-subquery-margins.md)
 - [A7: one buyer's query made another's fail verification](piece-cache-collision.md)
 - [An open pipe still checks a dropped column](pipe-checks-dropped-column.md)
+- [A pipe with new dimension values hung until its timeout](pipe-deadlocks-on-dictionary.md)
 - [D7: a pipeline reported unsaved rows as inserted](pipeline-completes-unsaved-inserts.md)
 - [A failed executemany of UPDATEs lists the wrong rows as saved](pipeline-counts-affected-rows.md)
 - [Pipelined `INSERT`s stored NULL in a column that was dropped and added](pipeline-keeps-old-columns.md)
