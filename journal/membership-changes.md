@@ -60,6 +60,12 @@ Release 0.3.0 created 5 clusters of 2 nodes and loaded 4.5 million rows. After a
 
 Each is one run, and the load differs, so they do not show whether p99 stays within twice its usual value. The longest gap between headers was 4.2 s, as it was 4.1 s before: two consecutive views of the faulty leader. An answer that 0.3.0 had saved verified afterward. An admission took 30 to 66 s and a departure 18 to 45 s.
 
+### Moves for each receiver
+
+Up to format 5 the whole network moved one run at a time, at 64 MiB/s. Admitting a cluster at 30 billion rows would take 87 minutes. The ledger now limits the pending moves of each receiving node, so all nodes of a new cluster copy at once.
+
+The example `admission_time` of `tallyhouse-ledger` runs the real ledger with 1,000 nodes and 28,610 segments, and models only the copies: 60 MB each, over links of 91 MB/s. The new cluster has its 3,367 segments after 244 s, where its links need 222 s. The moves that even out the other clusters end after 918 s.
+
 ## Not built
 
 - **A change of `f`.** It needs wider lanes and replica sets before the new value is published, and `Failover` and the scheduler read it once.

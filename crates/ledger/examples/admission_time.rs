@@ -127,25 +127,22 @@ fn main() -> anyhow::Result<()> {
     }
 
     let (cluster, start_ms) = (chain.admit_cluster(10), chain.state.header().timestamp_ms);
-    let (mut free_at_ms, mut copy_count) = (BTreeMap::new(), 0);
-    while chain.state.get_rebalancing().is_some() {
+    let membership = chain.state.membership();
+    let share = segment_count as usize * membership.append_quorum() / membership.cluster_count();
+    // The share is uncertain by one run.
+    let expected_count = share.saturating_sub(chain.genesis.parameters().run_length as usize);
+    let (mut free_at_ms, mut held_count) = (BTreeMap::new(), 0);
+    while held_count < expected_count && chain.state.get_rebalancing().is_some() {
         let attestations = finish_copies(chain, &mut free_at_ms);
-        copy_count += attestations.len();
+        let is_own =
+            |x: &&Record| matches!(x, Record::HolderAttestation(x) if x.node.cluster == cluster);
+        held_count += attestations.iter().filter(is_own).count();
         commit_block(chain, attestations);
     }
-    let holders = chain.state.list_segments(TABLE).flat_map(|(_, x)| &x.nodes);
-    let held_count = holders.filter(|node| node.cluster == cluster).count() as u64;
-    let filled_ms = free_at_ms
-        .iter()
-        .filter(|x| x.0.cluster == cluster)
-        .map(|x| *x.1)
-        .max();
     println!(
-        "{segment_count} segments: the new cluster has its {held_count} after {} s, where its links need {} s; \
-         all {copy_count} moves end after {} s",
-        (filled_ms.unwrap_or(start_ms) - start_ms) / 1_000,
-        held_count * COPY_MS / 10 / 1_000,
+        "{segment_count} segments: the new cluster has copied {held_count} after {} s, where its links need {} s",
         (chain.state.header().timestamp_ms - start_ms) / 1_000,
+        held_count as u64 * COPY_MS / 10 / 1_000,
     );
     Ok(())
 }
