@@ -253,12 +253,10 @@ define_formats! {
             has_load_records,
             /// A batch names its schema version and its deadline.
             has_batch_preconditions,
-            /// A table has a configured number of stream lanes, and one record ends a lane's epoch.
-            has_configured_lanes,
             /// A table has automatic views unless its owner turns them off.
             has_default_automatic_views,
-            /// The leader schedule of an epoch skips validators whose recent views failed.
-            has_leader_reputation,
+            /// A rebalancing limits the pending moves of each receiver, instead of those of the network.
+            has_parallel_moves,
         }
         answers {
             /// A table can store a perturbed value beside each measure, which grants with noise read.
@@ -273,10 +271,6 @@ define_formats! {
             /// Constant grouping keys, epoch buckets and sums of quotients have PostgreSQL's value, or
             /// are refused.
             has_exact_keys_and_quotients,
-            /// One root in the state covers all automatic views of a partition.
-            has_cuboids,
-            /// The nodes combine the proofs of many pieces, so that an answer does not grow with them.
-            has_combined_pieces,
         }
     }
 }

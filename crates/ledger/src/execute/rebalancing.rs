@@ -88,7 +88,7 @@ impl Executor {
 
     /// Counts `segment` for the replicas that its repair turns to first.
     fn count_pending_copies(&self, cursor: &mut Rebalancing, segment: SegmentId) {
-        if !self.get_rules().has_rewrites {
+        if !self.get_rules().has_parallel_moves {
             return;
         }
         let holders = self.state.get_reported_holders(segment).nodes;
@@ -101,7 +101,7 @@ impl Executor {
 
     /// The first pass only counts the loads and replaces expelled nodes, so it never waits.
     fn is_cursor_paused(&self, cursor: &Rebalancing) -> bool {
-        let max_segment_count = match self.get_rules().has_rewrites {
+        let max_segment_count = match self.get_rules().has_parallel_moves {
             true => MAX_COPYING_SEGMENTS,
             false => MAX_SERIAL_COPYING_SEGMENTS,
         };

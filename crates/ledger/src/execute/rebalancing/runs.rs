@@ -252,7 +252,7 @@ impl Executor {
             cursor.copying_segments.extend(&group.segments);
             cursor.progress_at_ms = self.timestamp_ms;
             (group.segments.iter()).for_each(|x| self.count_pending_copies(cursor, *x));
-            if !self.get_rules().has_rewrites {
+            if !self.get_rules().has_parallel_moves {
                 cursor.resume_at_ms = cursor.resume_at_ms.max(self.timestamp_ms)
                     + copy_count * group.byte_count / MOVED_BYTES_PER_MS;
             }
