@@ -36,11 +36,11 @@ pub struct Alterations {
     /// The name that the table was created with, if it has been renamed.
     #[serde(with = "Extension::<6>")]
     pub first_name: Option<String>,
+    /// One for each statement that changed the columns, the oldest first.
+    pub earlier_schemas: Vec<SchemaDelta>,
     /// The schema version of the last `DROP COLUMN` in format 6 or later.
     #[serde(with = "Extension::<6>")]
     pub last_drop_version: u16,
-    /// One for each statement that changed the columns, the oldest first.
-    pub earlier_schemas: Vec<SchemaDelta>,
     pub ownership: Ownership,
 }
 
