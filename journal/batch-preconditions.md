@@ -33,6 +33,8 @@ A refusal comes after the values have left. So a writer still sends only if a re
 
 A killed writer has not reached its deadline. Its marker still makes the next statement with that `state_dir` send a fence. On another machine, a read is final once the killed write's timeout has passed, instead of after days.
 
+The margin is fixed. If a chunk takes over 500 ms from its sequencer to its block and has a batch that is about to expire, the lane changes its sequencer, and the other writers in it send their batches again. A grantee can cause that on purpose, as it can with a fence.
+
 ## Cost
 
 At most 10 bytes for each batch in a block. A timeout is reported 500 ms and one block later, or 2.5 s later in an outage.

@@ -49,3 +49,12 @@ At first only the path was a claim. Two machines whose first loads of one file o
 ## Cost
 
 A new file needs two more transactions, and two hashes of its bytes. A finished one needs one hash and no parsing.
+
+One run each of release builds, with four nodes on an overloaded machine, and files of three columns:
+
+| | Before | After |
+|---|---|---|
+| Parquet files of 500 rows in one command | 1.5 a second (20 files) | 45 a second (320 files) |
+| The same command again | 3.7 a second | 530 a second |
+| A million rows | 5.4 s, 1.0 s of the client's CPU | 4.4 s, 1.4 s |
+| The same file again | 1.2 s | 0.4 s |

@@ -170,12 +170,12 @@ async fn a_feed_without_texts_continues_after_a_column_is_replaced() {
     let save = writer.save_records(stream::iter([Ok(records)]), |_| {});
     save.await.unwrap();
     fixture
-        .run_statements(&["ALTER TABLE calls DROP dwell, ADD dwell DECIMAL(9, 2)"])
+        .run_statements(&["ALTER TABLE calls DROP dwell, ADD dwell BIGINT"])
         .await;
 
     let file = tempfile::NamedTempFile::new().unwrap();
-    for (dwell, expected) in [(6, "1,NULL"), (5, "1,NULL 2,7.50")] {
-        let text = format!("{{\"id\":1,\"dwell\":{dwell}}}\n{{\"id\":2,\"dwell\":7.5}}\n");
+    for (dwell, expected) in [(6, "1,NULL"), (5, "1,NULL 2,7")] {
+        let text = format!("{{\"id\":1,\"dwell\":{dwell}}}\n{{\"id\":2,\"dwell\":7}}\n");
         std::fs::write(&file, text).unwrap();
         let input = FeedInput {
             name: "log",
