@@ -87,6 +87,9 @@ One run of `bench` on an overloaded Zen 5, so without latencies: four nodes, pag
 - **Views took 173% of the rows' size, against an estimate of 100%.** Replicated segments keep their own indexes beside those of their run, and here that was all of them.
   The model now counts those. It still ignores that small pages have more commitments.
 
+A second run, with the later limits and 4.3 million rows, chose 48 cuboids and 4 indexes without identifiers. All 151 answers matched the oracle.
+Views took 64% of the rows' size, against an estimate of 100%, so the estimate is unreliable for small tables in both directions.
+
 ## What stands in the way
 
 - **The cells of runs bind, not the final storage.** Every signer stores them until they are merged, which the budget limits to 0.75 times the rows' bytes.
