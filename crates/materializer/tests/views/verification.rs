@@ -8,7 +8,9 @@ use std::{
 use tallyhouse_circuit::VerifiedPiece;
 use tallyhouse_commit::CompressedPoint;
 use tallyhouse_ledger::testing::{TestChain, derive_user_key};
-use tallyhouse_ledger_types::{StateReader, Table, TableId, ViewId};
+use tallyhouse_ledger_types::{
+    MAX_AUTOMATIC_VIEWS, MAX_DEFAULT_INDEXES, StateReader, Table, TableId, ViewId,
+};
 use tallyhouse_plan::{
     Aggregate, AggregatePolicy, Cell, Expr, OuterAggregation, QueryPlan, QueryResult, ResultRow,
     Suppression,
@@ -110,7 +112,12 @@ fn the_number_of_views_in_an_answer_is_limited() {
     let (fixture, plan) = (Fixture::new(false), count_port(3));
     let mut answer = fixture.prove_answer(&plan, |views| views.first().copied());
     let layout = &fixture.views[0].layout;
-    (answer.views).extend((100..188).map(|id| (ViewId(id), layout.clone())));
+    let max_count = 16 + MAX_DEFAULT_INDEXES + MAX_AUTOMATIC_VIEWS;
+    (answer.views).extend(
+        (100..)
+            .take(max_count)
+            .map(|id| (ViewId(id), layout.clone())),
+    );
     let error = fixture.verify_answer(&plan, &answer).unwrap_err();
     assert!(matches!(error, AnswerError::TooManyViews { .. }), "{error}");
 
