@@ -106,7 +106,7 @@ Each file records one decision: the problem, the options with their measurements
 - [Wider types, new names and CHECK lists](wider-types.md)
 - [Review of wider types and new names](wider-types-review.md)
 - [Indexes over runs, and merges on all nodes](run-indexes.md)
-- [Releases 0.1.0 and 0.2.0 on 60 machines](scaling-of-early-releases.md)
+- [Releases 0.1.0 and 0.2.0 on 60 machines](scaling-of-early-releases.md), with a [figure](figures/scan-latency.svg) and its [data](figures/scan-latency.csv)
 - [Scaling to 60 machines](scaling.md)
 - [The cost of a scanned row](scan-cost.md)
 - [Strategies for the scans of other workloads](scan-strategies.md)
@@ -149,3 +149,5 @@ Each file records one decision: the problem, the options with their measurements
 - [The typical published query](typical-query.md)
 - [Review of the changes for faster queries](query-latency-review.md)
 - [The main job at setup H, with the default grants](row-noise-baseline.md)
+- [A client reported one conflict, and then accepted a fork](bugs/client-accepts-fork.md)
+- [`verify --profile` accepted another key's table of the same name](bugs/verify-accepts-other-owners-table.md)
