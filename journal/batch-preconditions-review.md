@@ -24,7 +24,7 @@ Each of 24 reads by another key agreed with the final table on every append that
 
 ## Found after the merge
 
-`Alterations` got `last_drop_version` beside the `first_name` of a renamed table. Each change passed its own tests, but two adjacent extensions of one format have an ambiguous encoding. A development build panicked on every read of a table after `ADD COLUMN`.
+`Alterations` got `last_drop_version` beside the `first_name` of a renamed table. Each change passed its own tests, but two adjacent extensions of one format have an ambiguous encoding. A development build panicked on every read of a table after `ADD COLUMN`. A plain field now separates them. That fix was read, and not run.
 
 ## Open
 

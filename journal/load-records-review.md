@@ -19,4 +19,8 @@ The other two tables had exactly their files' rows, without the deleted ones.
 
 Records are public, but their tags and digests are keyed, so nobody can test a guess of a small file or of its name.
 
+## A narrower test
+
+`a_feed_without_texts_continues_after_a_column_is_replaced` now replaces its column with one of the same scale. Its earlier case, an integer that becomes a decimal, is refused since the readers of earlier releases were deleted. The changelog names that, and no test covers the refusal.
+
 Not tried: loads of earlier formats that were interrupted by the upgrade, Parquet, and datasets with thousands of files.
