@@ -364,5 +364,6 @@ fn encodings_match_their_pins() {
         .add_type::<tallyhouse_ledger_types::ParameterName>("ParameterName")
         .add_type::<tallyhouse_plan::QueryPlan>("QueryPlan")
         .add_type::<tallyhouse_schema::Derivation>("Derivation")
+        .add_type::<tallyhouse_schema::NoiseMode>("NoiseMode")
         .check_suite("consensus");
 }
