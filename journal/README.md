@@ -117,6 +117,7 @@ Each file records one decision: the problem, the options with their measurements
 - [Setup A: sixty machines with AVX2](setup-a.md)
 - [Setup H with streamed answers and indexes over runs](setup-h.md)
 - [Setup L: 2 billion rows on 1,200 cores](setup-l.md)
+- [Setup K with cuboids](setup-k.md)
 - [Where the time goes at 2 billion rows](time-profile.md)
 - [Setup M: sixty machines with 500 million rows](setup-m.md)
 - [The simulation that crosses the features](simulation.md)

@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
@@ -426,3 +427,23 @@ def test_exported_blank_text_is_loaded_again(owner: User) -> None:
     text = owner.run_sql("SELECT NULL::INT AS id, ' ' AS note", "--format=csv").stdout
     owner.run_command("load", "blanks", "-", stdin=text)
     assert owner.query_rows("SELECT * FROM blanks") == [[None, " "]]
+
+
+def test_concurrent_pipes_with_new_dimension_values_finish(owner: User) -> None:
+    owner.run_sql("CREATE TABLE piped (id INT, port TEXT) WITH (dimensions = 'port')")
+
+    def load_pipe(index: int) -> None:
+        flags = [f"--feed=feed-{index}"] * (index % 3 == 2)
+        process = owner.start_command("load", *flags, "piped", "-")
+        assert process.stdin
+        process.stdin.write("id,port\n")
+        for row in range(100):
+            process.stdin.write(f"{row},{index}-{row}\n")
+            process.stdin.flush()
+            time.sleep(0.04)
+        error = process.communicate()[1]
+        assert process.returncode == 0, error
+
+    with ThreadPoolExecutor(3) as pool:
+        list(pool.map(load_pipe, range(9)))
+    assert count_rows(owner, "piped") == 900

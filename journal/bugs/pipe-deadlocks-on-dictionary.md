@@ -6,4 +6,4 @@
 
 **Cause.** `RowCollector::read_flushes` reads the table's definition for several flushes at once, in a buffered stream. Its consumer does not poll that stream while it submits a flush. A suspended read can hold the asynchronous lock of a dictionary that has grown, and the registration of the flush's values waits for the same lock.
 
-**Fix.** None yet.
+**Fix.** `TableEncoder::read_current_definition` spawns the read, so it proceeds without being polled. `test_concurrent_pipes_with_new_dimension_values_finish` runs nine such pipes.

@@ -302,10 +302,15 @@ impl TableEncoder {
         self.refresh_snapshot(header, deadline).await
     }
 
-    /// Returns the input definition after every completed `ALTER TABLE`.
-    pub async fn read_current_definition(&self) -> Result<Arc<TableDefinition>, ClientError> {
-        let snapshot = self.read_current_snapshot(Instant::now() + self.timeout);
-        Ok(snapshot.await?.table.to_input_table().definition)
+    /// Returns the input definition after every completed `ALTER TABLE`. The read is a task of its own: it locks
+    /// dictionaries that writes wait for, and its caller may stop polling it during a write.
+    pub async fn read_current_definition(
+        self: &Arc<Self>,
+    ) -> Result<Arc<TableDefinition>, ClientError> {
+        let (encoder, deadline) = (self.clone(), Instant::now() + self.timeout);
+        let task = tokio::spawn(async move { encoder.read_current_snapshot(deadline).await });
+        let snapshot = task.await.map_err(ClientError::unavailable)??;
+        Ok(snapshot.table.to_input_table().definition)
     }
 
     pub async fn refresh_snapshot(
