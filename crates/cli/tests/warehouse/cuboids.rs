@@ -386,7 +386,6 @@ async fn a_query_finds_the_one_cuboid_with_its_threshold_among_many() {
     );
 }
 
-#[cfg(feature = "byzantine")]
 #[tokio::test(flavor = "multi_thread")]
 async fn two_lying_clusters_change_no_cuboid_and_an_audit_detects_a_lying_quorum() {
     use tallyhouse_rpc::Misbehavior;

@@ -11,6 +11,7 @@ mod bench;
 mod chain_faults;
 mod changing_plans;
 mod column_changes;
+#[cfg(feature = "byzantine")]
 mod cuboids;
 mod decoders;
 #[cfg(feature = "byzantine")]
