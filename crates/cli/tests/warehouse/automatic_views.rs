@@ -172,7 +172,8 @@ impl Fixture {
         let log = Vec::from_iter((0..20).map(|index| format_query(thresholds, -index)));
         let (name, options) = (parse_table_name("calls").unwrap(), WarmUpOptions::default());
         let report = self.owner.warm_up_views(&name, &log, &options).await;
-        assert_eq!(report.unwrap().unwrap().added_count, 1);
+        let report = report.unwrap().unwrap();
+        assert_eq!(report.added_count, 1, "{report:?}");
     }
 
     async fn assert_exact_windows(&self, row_count: i64) {

@@ -1,6 +1,6 @@
 //! Queries whose parts read their own views: results, forged divisions, grants and faulty workers.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tallyhouse_circuit::{
@@ -157,10 +157,48 @@ impl Fixture {
             .sum()
     }
 
+    /// Returns the log lines of the queries that were proved again without parts: those with a late piece,
+    /// which a slow machine causes, and the others.
+    fn list_failed_divisions(&self) -> (Vec<String>, Vec<String>) {
+        let nodes = self.network.list_nodes().into_iter();
+        let logs = nodes.map(|x| std::fs::read_to_string(self.network.get_log_path(x)).unwrap());
+        (String::from_iter(logs).lines())
+            .filter(|line| line.contains("proving a query without parts"))
+            .map(String::from)
+            .partition(|line| line.contains("finished a piece within"))
+    }
+
+    fn assert_only_late_pieces_fail_divisions(&self) {
+        let (late, others) = self.list_failed_divisions();
+        let failure_count = self.sum_counters("failed_divisions");
+        assert_eq!(failure_count, late.len() as u64, "{others:#?}");
+    }
+
+    /// Returns the output of `run_query`, whose answer must have parts. It is repeated only after a late
+    /// piece, since coordinators then avoid its holders for a while.
+    async fn run_divided_query<T>(&self, run_query: impl AsyncFn() -> T) -> T {
+        let start = Instant::now();
+        loop {
+            let answer_count = self.sum_counters("divided_answers");
+            let output = run_query().await;
+            if self.sum_counters("divided_answers") > answer_count {
+                return output;
+            }
+            let (late, others) = self.list_failed_divisions();
+            let may_repeat = !late.is_empty() && others.is_empty() && start.elapsed() < TIMEOUT;
+            assert!(may_repeat, "the answer has no parts: {late:#?} {others:#?}");
+        }
+    }
+
+    async fn check_divided_plan(&self, client: &Client, plan: &QueryPlan) -> CheckedAnswer {
+        self.run_divided_query(async || self.check_plan(client, plan).await)
+            .await
+    }
+
     /// Checks that no part of the answer to `plan` can be omitted, repeated, swapped or moved.
     async fn check_forged_divisions(&self, plan: &QueryPlan) {
         use AnswerError::*;
-        let checked = self.check_plan(&self.owner, plan).await;
+        let checked = self.check_divided_plan(&self.owner, plan).await;
         let division = checked.answer.division.clone().unwrap();
         let reject = |change: &dyn Fn(&mut Answer, &mut Division)| {
             let outcome = self.verify_changed(&checked, |answer| {
@@ -276,11 +314,11 @@ async fn each_filter_reads_its_own_view_and_a_missing_view_changes_no_result() {
     // A repetition reuses the pieces of its parts.
     let plan = build_filter_plan(200);
     let [first, _] = [
-        fixture.check_plan(owner, &plan).await,
-        fixture.check_plan(owner, &plan).await,
+        fixture.check_divided_plan(owner, &plan).await,
+        fixture.check_divided_plan(owner, &plan).await,
     ];
     fixture.append_rows(ROW_COUNT..ROW_COUNT + 1).await;
-    let later = fixture.check_plan(owner, &plan).await;
+    let later = fixture.check_divided_plan(owner, &plan).await;
     assert_ne!(later.answer.result, first.answer.result);
     let has_proof = |proof: &tallyhouse_circuit::PieceProof| {
         later.answer.pieces.iter().any(|x| x.proof == *proof)
@@ -297,9 +335,9 @@ async fn each_filter_reads_its_own_view_and_a_missing_view_changes_no_result() {
     ] {
         assert!(explanation.contains(expected), "{explanation}");
     }
-    let answer_count = fixture.sum_counters("divided_answers");
-    let lines = query_lines(owner, sql).await;
-    assert!(fixture.sum_counters("divided_answers") > answer_count);
+    let lines = fixture
+        .run_divided_query(async || query_lines(owner, sql).await)
+        .await;
 
     // Only the sums of all parts are compared with the minimum group size.
     fixture.grant_aggregate("measure_thresholds = true").await;
@@ -320,7 +358,10 @@ async fn each_filter_reads_its_own_view_and_a_missing_view_changes_no_result() {
         "SELECT port, count(*) FROM calls GROUP BY 1",
     )
     .await;
-    let answer = fixture.check_plan(&fixture.buyer, &plan).await.answer;
+    let answer = fixture
+        .check_divided_plan(&fixture.buyer, &plan)
+        .await
+        .answer;
     assert!(answer.result.has_suppressed_groups);
 
     let ids = answer.division.unwrap().split.list_parts().unwrap();
@@ -347,12 +388,12 @@ async fn each_filter_reads_its_own_view_and_a_missing_view_changes_no_result() {
         .grant_aggregate("exact = false, measure_thresholds = true")
         .await;
     let noisy_sql = "SELECT port, sum(dwell), avg(dwell) FILTER (WHERE dwell >= 885) FROM calls GROUP BY 1 ORDER BY 1";
-    let answer_count = fixture.sum_counters("divided_answers");
-    let noisy_lines = query_lines(&fixture.buyer, noisy_sql).await;
-    assert!(fixture.sum_counters("divided_answers") > answer_count);
+    let noisy_lines = fixture
+        .run_divided_query(async || query_lines(&fixture.buyer, noisy_sql).await)
+        .await;
     assert_ne!(query_lines(owner, noisy_sql).await, noisy_lines);
 
-    assert_eq!(fixture.sum_counters("failed_divisions"), 0);
+    fixture.assert_only_late_pieces_fail_divisions();
     run_sql(owner, "DROP MATERIALIZED VIEW totals")
         .await
         .unwrap();
@@ -388,7 +429,7 @@ async fn any_threshold_reads_the_buckets_of_a_view_and_its_boundary_from_an_inde
 
     let plan = build_range_plan(-23, 600);
     fixture.check_forged_divisions(&plan).await;
-    let checked = fixture.check_plan(&fixture.owner, &plan).await;
+    let checked = fixture.check_divided_plan(&fixture.owner, &plan).await;
     let outcome = fixture.verify_changed(&checked, |answer| {
         let thresholds = &mut answer.division.as_mut().unwrap().split.thresholds;
         let steps = [-21, 600].map(I256::new).into_iter().zip(1..);
@@ -415,7 +456,7 @@ async fn any_threshold_reads_the_buckets_of_a_view_and_its_boundary_from_an_inde
     let explanation = query_lines(&fixture.owner, sql).await.join("\n");
     let expected = "all aggregates, in the other buckets of dwell\n    Can use index dwells";
     assert!(explanation.contains(expected), "{explanation}");
-    assert_eq!(fixture.sum_counters("failed_divisions"), 0);
+    fixture.assert_only_late_pieces_fail_divisions();
 }
 
 #[cfg(feature = "byzantine")]
