@@ -95,7 +95,9 @@ impl Model {
 
     /// Returns a chunk with the `row_count` rows that `self.rows` has at the end of `id`.
     fn build_chunk(&mut self, mut lane: Lane, row_count: usize) -> ChunkHeader {
-        let batch = (self.fixture).build_batch(self.fixture.owner.identity(), row_count as u32);
+        let mut batch = (self.fixture).build_batch(self.fixture.owner.identity(), row_count as u32);
+        let table = self.get_state().get_table(self.fixture.table).unwrap();
+        batch.preconditions.schema_version = table.definition.get_schema_version();
         let id = lane.id;
         let get_days = |rows: std::ops::Range<u64>| {
             bound_days(&Vec::from_iter(rows.map(|x| self.rows[&(id, x)])))
