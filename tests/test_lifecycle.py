@@ -78,7 +78,7 @@ def test_quotas_show_their_use_and_remedy(network: Network) -> None:
     owner.run_sql("CREATE TABLE counted (id INTEGER); INSERT INTO counted VALUES (1), (2)")
     owner.run_command("credits", "deposit", "counted", 1_000)
     [rows, *_] = owner.query_rows("SHOW QUOTAS ON counted")
-    assert rows[:4] == ["rows", "counted", 2, 50_000_000_000]
+    assert rows[:4] == ["rows", "counted", 2, 100_000_000_000]
     status = read_status(network).stdout
     assert re.search(r"quota rows \(\w+\): \d+ of \d+ used.*credits deposit", status)
     # The limits on memory follow from the nodes' heartbeats.
