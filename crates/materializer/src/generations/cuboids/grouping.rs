@@ -25,8 +25,8 @@ use crate::{
     grouping::{CellLimit, Cells, Cuboid, Grouping},
 };
 
-/// A holder keeps cells for this long after the last request. Those of a cuboid that another source has too
-/// many cells for are never read.
+/// A holder keeps cells for this long after their creation and their last request. Those of a cuboid that
+/// another source has too many cells for are never read.
 const CELL_LIFETIME: Duration = Duration::from_secs(600);
 
 /// An owner can define any cuboids. A table gets no further generation once its cuboids have this many times its
@@ -79,7 +79,16 @@ struct CellsEntry {
     digest: Option<Digest>,
     /// That of the file of pages. It counts only with a `digest`.
     byte_count: u64,
-    write_time: Instant,
+    write_time: Option<Instant>,
+}
+
+impl CellsEntry {
+    /// A team asks its sources in turn, so cells that wait for their wave have no request, and must not expire.
+    fn is_needed(&self, now: Instant) -> bool {
+        self.request_time.is_some_and(|request_time| {
+            (self.write_time).is_none_or(|time| now < time.max(request_time) + CELL_LIFETIME)
+        })
+    }
 }
 
 /// One pass over the rows of a source.
@@ -111,9 +120,9 @@ impl HeldCells {
             request_time: is_holder.then(Instant::now),
             digest: None,
             byte_count: 0,
-            write_time: Instant::now(),
+            write_time: None,
         });
-        let is_needed = (entry.request_time).is_some_and(|time| time.elapsed() < CELL_LIFETIME);
+        let is_needed = entry.is_needed(Instant::now());
         let has_files = || (id.compute_file_ids().into_iter()).all(|x| files.mark_needed(x));
         entry.digest = entry.digest.filter(|_| is_needed && has_files());
         is_needed && entry.digest.is_none()
@@ -133,7 +142,7 @@ impl HeldCells {
         for (id, entry) in entries.iter().filter(|(id, _)| id.table == table) {
             if entry.digest.is_some()
                 && entry.byte_count > 0
-                && entry.write_time.elapsed() < WINDOW_DURATION
+                && (entry.write_time).is_some_and(|time| time.elapsed() < WINDOW_DURATION)
             {
                 window.byte_count += entry.byte_count;
                 window.last_view = window.last_view.max(Some(id.generation.view));
@@ -220,7 +229,7 @@ impl Materializer {
                 self.files.write_bytes(file_ids[0], &outline)?;
                 self.files.write_bytes(file_ids[1], &pages)?;
                 if let Some(entry) = self.generations.held_cells.0.lock().get_mut(&id) {
-                    entry.write_time = Instant::now();
+                    entry.write_time = Some(Instant::now());
                     (entry.digest, entry.byte_count) =
                         (Some(hash_file(&outline)), pages.len() as u64);
                 }
@@ -285,5 +294,30 @@ impl Materializer {
         let bytes = (tokio::task::spawn_blocking(read_bytes).await).map_err(RpcError::internal)?;
         let bytes = bytes.ok_or_else(|| RpcError::not_found(format!("the node lacks {id:?}")))?;
         Ok(self.corrupt_chunk(bytes).into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cells_expire_only_after_they_are_written() {
+        let start = Instant::now();
+        let get_time = |lifetimes: u32| start + CELL_LIFETIME * lifetimes;
+        let is_needed = |request: Option<u32>, write: Option<u32>, now| {
+            let entry = CellsEntry {
+                request_time: request.map(get_time),
+                digest: None,
+                byte_count: 0,
+                write_time: write.map(get_time),
+            };
+            entry.is_needed(get_time(now))
+        };
+        assert!(!is_needed(None, None, 0));
+        assert!(is_needed(Some(0), None, 2));
+        assert!(is_needed(Some(0), Some(2), 2));
+        assert!(!is_needed(Some(0), Some(2), 3));
+        assert!(is_needed(Some(3), Some(2), 3));
     }
 }
